@@ -8,6 +8,7 @@ import (
 	"sync"
 	"testing"
 	"testing/cryptotest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -36,6 +37,20 @@ func TestSeedFixesTheRun(t *testing.T) {
 		fingerprints[fingerprint] = true
 	}
 	require.Len(t, fingerprints, int(*seedCount))
+}
+
+// The runtime's own goroutines, such as the scavenger, wake in real time too.
+func TestSeedFixesTheRunBesideRealTimers(t *testing.T) {
+	const seed, timerCount = 2, 50
+	fingerprint := runRandomFaults(t, seed, Counters{})
+	for range timerCount {
+		go func() {
+			for t.Context().Err() == nil {
+				time.Sleep(time.Millisecond)
+			}
+		}()
+	}
+	require.Equal(t, fingerprint, runRandomFaults(t, seed, Counters{}))
 }
 
 func TestSeedFixesTheRunWithEmptyPools(t *testing.T) {

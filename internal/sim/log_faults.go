@@ -29,12 +29,14 @@ func (f *faultInjector) addTemporaryHook(hook StoreHook) func() {
 }
 
 // degradeRequests delays or fails the requests that match, either all before their effect or all after it.
+// The returned function also waits for the requests that are being delayed.
 func (f *faultInjector) degradeRequests(matches func(memstore.Request) bool) func() {
 	phase := pickRandom(f.random, []memstore.Phase{memstore.BeforeEffect, memstore.AfterEffect})
 	maxDelay := pickRandom(f.random, []time.Duration{0, 0, 300 * time.Millisecond, 3 * time.Second})
 	var mu sync.Mutex
 	random := rand.New(rand.NewPCG(f.random.Uint64(), 0))
-	return f.addTemporaryHook(func(_ *Process, request memstore.Request) error {
+	var delayedUntil time.Time
+	disable := f.addTemporaryHook(func(_ *Process, request memstore.Request) error {
 		if request.Phase != phase || !matches(request) {
 			return nil
 		} else if maxDelay == 0 {
@@ -42,10 +44,20 @@ func (f *faultInjector) degradeRequests(matches func(memstore.Request) bool) fun
 		}
 		mu.Lock()
 		delay := time.Duration(random.Int64N(int64(maxDelay)))
+		if delay > time.Until(delayedUntil) {
+			delayedUntil = time.Now().Add(delay)
+		}
 		mu.Unlock()
 		time.Sleep(delay)
 		return nil
 	})
+	return func() {
+		disable()
+		mu.Lock()
+		remaining := time.Until(delayedUntil)
+		mu.Unlock()
+		time.Sleep(remaining)
+	}
 }
 
 // degradeRingReplica affects one entry of every position, so that slots use their third entry and PUTs outlast a lap.
