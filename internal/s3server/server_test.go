@@ -56,6 +56,12 @@ func TestWrongCredentialsAreRefused(t *testing.T) {
 func TestMalformedRequestsGetErrors(t *testing.T) {
 	t.Parallel()
 	cluster := s3servertest.NewCluster(t, 3, nil)
+	countSuspicions := func() (count int64) {
+		for index := range cluster.Configs {
+			count += cluster.GetStatus(index).Suspicions
+		}
+		return count
+	}
 	objects := putObjects(t, cluster, "object/", 2)
 	credentials := aws.Credentials{AccessKeyID: s3servertest.AccessKeyID, SecretAccessKey: s3servertest.SecretAccessKey}
 	for _, c := range []struct {
@@ -88,7 +94,7 @@ func TestMalformedRequestsGetErrors(t *testing.T) {
 			require.NoError(t, v4.NewSigner().SignHTTP(t.Context(), credentials, request, payloadHash, "s3", "any", time.Now().Add(-c.age)))
 		}
 		var body []byte
-		// A node responds with 503 while it suspects both peers, which a scheduling delay of 100 ms can cause.
+		// A node responds with 503 while it suspects both peers, which a scheduling delay of 100 ms can cause. No other 503 is repeated.
 		cluster.WaitUntil(fmt.Sprintf("the status of %s %.40s is not 503", c.method, c.target), func() bool {
 			attempt := request.Clone(t.Context())
 			attempt.Body, err = request.GetBody()
@@ -97,7 +103,7 @@ func TestMalformedRequestsGetErrors(t *testing.T) {
 			require.NoError(t, err)
 			body, err = io.ReadAll(response.Body)
 			require.NoError(t, errors.Join(err, response.Body.Close()))
-			return response.StatusCode != http.StatusServiceUnavailable
+			return response.StatusCode != http.StatusServiceUnavailable || countSuspicions() == 0
 		})
 		require.Contains(t, string(body), c.expected, "%s %.40s", c.method, c.target)
 	}

@@ -9,6 +9,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"spate/internal/cluster"
+	"spate/internal/objstore"
+	"spate/internal/objstore/layout"
+	"spate/internal/objstore/memstore"
 	"spate/internal/sql/sqlerr"
 )
 
@@ -29,13 +33,27 @@ func TestSaturatedNodeLeavesConnectionsForOtherNodes(t *testing.T) {
 	})
 }
 
-func TestZoneLossAtHighLoadRestoresGoodput(t *testing.T) {
+func TestZoneLossAtHighLoadRestoresGoodput(t *testing.T) { runZoneLossAtHighLoad(t, false) }
+
+// Without the balancer a late node stays empty, so the recoveries wait until both replacements have joined.
+func TestFailoverAloneRestoresGoodputAfterZoneLoss(t *testing.T) { runZoneLossAtHighLoad(t, true) }
+
+func runZoneLossAtHighLoad(t *testing.T, isPlacementManual bool) {
 	const nodeCount, peakRate = 6, 3 * nodeRequestRate
 	load := zoneLoad{requestRate: peakRate, connectionCount: 200, retryTimeout: 20 * time.Second}
-	runZonedCluster(t, Options{NodeCount: nodeCount, RequestCost: expensiveRequestCost}, load, func(t *testing.T, c *zonedCluster) {
+	runZonedCluster(t, Options{NodeCount: nodeCount, RequestCost: expensiveRequestCost, IsPlacementManual: isPlacementManual}, load, func(t *testing.T, c *zonedCluster) {
 		require.NoError(t, c.Admin.Scale(c.ctx, nodeCount))
 		start := time.Now()
 		c.setZoneCut(c.getActiveController(), true)
+		if isPlacementManual {
+			recoveries := c.holdRequests(func(_ *Process, request memstore.Request) bool {
+				node, _, isCheckpoint := layout.Checkpoint.ParseName(request.Name)
+				return isCheckpoint && node <= nodeCount && isInFirstZone(node) && request.Operation == objstore.OpPut
+			})
+			WaitUntil(t, "the replacements have registered", func() bool { return c.getView().NextNodeId > uint64(nodeCount+len(c.listZoneNodes())) })
+			time.Sleep(cluster.HeartbeatInterval)
+			recoveries.release()
+		}
 		c.waitForFailover(c.listZoneNodes())
 		time.Sleep(time.Until(start.Add(12 * time.Second)))
 		require.Zero(t, c.summarizeRequests(start, time.Now(), nil).errorCount)

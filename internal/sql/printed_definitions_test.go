@@ -51,3 +51,11 @@ func TestKeywordsAreListedAsInPostgres(t *testing.T) {
 	assert.Equal(t, expected, newClient(t, sql.Options{}).run(query).rows)
 	t.Run("postgres", func(t *testing.T) { assert.Equal(t, expected, connectPostgres(t).run(query).rows) })
 }
+
+// An early version stored the literal, and each row reads the time of its own transaction.
+func TestStoredRelativeTimeIsPrintedAsItsLiteral(t *testing.T) {
+	c := newClient(t, sql.Options{}, "CREATE TABLE holds (created_on date DEFAULT '2001-02-03')")
+	storeAsOldDefinitions(t, c, "2001-02-03", "now")
+	assert.Equal(t, []string{"t"}, c.mustRun(t, "INSERT INTO holds DEFAULT VALUES RETURNING created_on = current_date"))
+	assert.Equal(t, []string{"'now'::date"}, c.mustRun(t, "SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 'holds'::regclass"))
+}

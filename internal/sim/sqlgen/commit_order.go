@@ -1,7 +1,6 @@
 package sqlgen
 
 import (
-	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -59,11 +58,11 @@ func (o *commitObserver) observeSessionEnd(sessionPID uint32) {
 	o.sessionEnds[sessionPID] = time.Now()
 }
 
-// getSessionEnd returns the current time for a session that is still open.
-func (o *commitObserver) getSessionEnd(sessionPID uint32) time.Time {
+func (o *commitObserver) getSessionEnd(sessionPID uint32) (_ time.Time, hasEnded bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return cmp.Or(o.sessionEnds[sessionPID], time.Now())
+	endedAt, hasEnded := o.sessionEnds[sessionPID]
+	return endedAt, hasEnded
 }
 
 func (o *commitObserver) configureNode(config *compute.Config) {

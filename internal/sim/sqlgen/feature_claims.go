@@ -218,8 +218,7 @@ func (c seatClaim) replay(r *replayer, e *execution, observed *Result) (Result, 
 	skipped := slices.DeleteFunc(freeSeats.listIntegers(), func(id int) bool {
 		return slices.Contains(claimed, id) || len(claimed) == c.limit && (!c.isOrdered || id > slices.Max(claimed))
 	})
-	// After a fault, locks can outlive their transaction's reply.
-	if len(skipped) > 0 && r.script.Faults != AllFaults {
+	if len(skipped) > 0 {
 		r.incrementCounter("ClaimsWithSkippedRows")
 		if failure := c.checkSkippedSeats(r.history, e, observed, skipped); failure != nil && r.isChecked(failure.Check) {
 			return Result{}, failure

@@ -24,11 +24,38 @@ type replayer struct {
 	*Runner
 	*history
 	*connection
+	// assumedCommits has an element for each writer with an unknown outcome, in their order. replayAll appends true for a further one.
+	assumedCommits []bool
 }
 
-func (r *Runner) replayHistory(t *testing.T, h *history) (failure *Failure) {
+// maxAssumedOutcomes bounds the unknown outcomes that a replay passes, because each can double the number of replays.
+const maxAssumedOutcomes = 6
+
+// replayHistory tries both outcomes of each writer whose client has learned none. If all replays fail, it returns the first failure.
+func (r *Runner) replayHistory(t *testing.T, h *history) (firstFailure *Failure) {
+	var assumedCommits []bool
+	for {
+		current := &replayer{Runner: r, history: h, assumedCommits: assumedCommits}
+		failure := current.replayOnEmptyDatabase(t)
+		if failure == nil {
+			return nil
+		}
+		firstFailure, assumedCommits = cmp.Or(firstFailure, failure), current.assumedCommits
+		for len(assumedCommits) > 0 && !assumedCommits[len(assumedCommits)-1] {
+			assumedCommits = assumedCommits[:len(assumedCommits)-1]
+		}
+		if len(assumedCommits) == 0 {
+			return firstFailure
+		}
+		assumedCommits[len(assumedCommits)-1] = false
+		r.incrementCounter("RepeatedReplays")
+	}
+}
+
+func (r *replayer) replayOnEmptyDatabase(t *testing.T) (failure *Failure) {
 	replayOn := func(t *testing.T, conn *pgconn.PgConn) {
-		failure = (&replayer{r, h, &connection{ctx: t.Context(), conn: conn}}).replayAll()
+		r.connection = &connection{ctx: t.Context(), conn: conn}
+		failure = r.replayAll()
 	}
 	if r.ConnectReference != nil {
 		replayOn(t, r.ConnectReference(t))
@@ -112,19 +139,32 @@ func (r *replayer) replayAll() *Failure {
 		}
 	}
 	failure := r.runSetup(r.script)
-	for position := 0; failure == nil; position++ {
+	for position, unknownCount := 0, 0; failure == nil; position++ {
 		if readers, failure = r.replayReaders(readers, position); failure != nil {
 			break
 		} else if position == len(writers) {
 			return r.checkFinalState()
-		} else if writers[position].hasUnknownOutcome() {
-			r.incrementCounter("IncompleteReplays")
-			break
+		} else if writer := writers[position]; writer.hasUnknownOutcome() {
+			if unknownCount == maxAssumedOutcomes || writer.lacksResultForReplay() {
+				r.incrementCounter("IncompleteReplays")
+				break
+			} else if unknownCount == len(r.assumedCommits) {
+				r.assumedCommits = append(r.assumedCommits, true)
+			}
+			r.incrementCounter("AssumedOutcomes")
+			if unknownCount++; !r.assumedCommits[unknownCount-1] {
+				continue
+			}
 		}
 		r.incrementCounter("ReplayedWriters")
 		_, failure = r.replayExecution(writers[position])
 	}
 	return failure
+}
+
+// lacksResultForReplay reports whether the client has missed the result of a statement whose replay function needs it.
+func (e *execution) lacksResultForReplay() bool {
+	return slices.ContainsFunc(e.Statements[len(e.results):], func(s Statement) bool { return s.replay != nil })
 }
 
 func (r *replayer) checkFinalState() *Failure {
@@ -166,6 +206,8 @@ func (r *replayer) replayExecution(e *execution) (statementCount int, mismatch *
 	}
 	var end Result
 	switch {
+	case e.commit != nil && e.hasUnknownOutcome():
+		return statementCount, r.commitRemainder(e)
 	case e.commit != nil:
 		end = r.runText("COMMIT")
 	case e.isCommitted():
@@ -181,6 +223,17 @@ func (r *replayer) replayExecution(e *execution) (statementCount int, mismatch *
 		mismatch = newFailure(CheckResults, e, "it ended with %q, and in the replay with %q", &e.end, &end)
 	}
 	return statementCount, mismatch
+}
+
+// commitRemainder ends the replay of e, whose client has received the results of only some statements.
+func (r *replayer) commitRemainder(e *execution) *Failure {
+	for _, statement := range e.Statements[len(e.results):] {
+		r.runStatement(statement, len(statement.Arguments) > 0) // After an error, COMMIT rolls back.
+	}
+	if end := r.runText("COMMIT"); end.Tag != "COMMIT" {
+		return newFailure(CheckResults, e, "it may have committed, but its replay ended with %q", &end)
+	}
+	return nil
 }
 
 // rollBackUnchanged ends the replay of e, which has committed without a log record. So its updates must have changed no value.

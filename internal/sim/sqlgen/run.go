@@ -135,12 +135,24 @@ func (r *concurrentRun) recordHistory() *Failure {
 	haveClientsFinished.Store(true)
 	faults.Wait()
 	slices.SortStableFunc(r.executions, func(a, b *execution) int { return cmp.Compare(a.startedAt, b.startedAt) })
-	defer r.resolveCommits()
-	if failure := r.failure.Load(); failure != nil {
-		return failure
+	failure := r.failure.Load()
+	if failure == nil {
+		failure = r.readFinalState(admin, random)
 	}
+	r.resolveCommits()
+	return cmp.Or(failure, r.resolveSessionEnds())
+}
 
-	return r.readFinalState(admin, random)
+// resolveSessionEnds sets execution.sessionEndedAt. A session that never ended would explain every row that a later claim skips.
+func (r *concurrentRun) resolveSessionEnds() (failure *Failure) {
+	for sessionPID, e := range r.unresolved {
+		if endedAt, hasEnded := r.observer.getSessionEnd(sessionPID); hasEnded {
+			e.sessionEndedAt = endedAt.Sub(r.origin)
+		} else {
+			failure = newFailure(CheckProgress, e, "its session is open at the end of the run, although the client has disconnected")
+		}
+	}
+	return failure
 }
 
 // readFinalState sets finalRows, and requires that neither a flush, a compaction nor a recovery changes them.
@@ -177,7 +189,6 @@ func (r *concurrentRun) compactNodes() {
 func (r *concurrentRun) resolveCommits() {
 	for sessionPID, e := range r.unresolved {
 		e.commit = r.observer.takeFinalAttempt(sessionPID)
-		e.sessionEndedAt = r.observer.getSessionEnd(sessionPID).Sub(r.origin)
 	}
 	r.observer.mu.Lock()
 	defer r.observer.mu.Unlock()
