@@ -61,3 +61,15 @@ but virtual time stood still, and the deterministic build neither collects nor p
 - The deterministic runtime drew equal random values at one instant, so two proxies had the same session PIDs. It now draws a sequence.
 - Aborted transactions seemed too weak to check, because a counter update does not read the snapshot. All had the results of a serial order, so they are checked.
 - One sequence table alone does not show disorder, because one node coordinates all its inserts.
+
+## Checks that were omitted under faults
+
+| Omission | Now | Result |
+|---|---|---|
+| `LOCK TABLE` | Generated since `5aa27462` | |
+| `skipped-rows` and `claim-scans`, because a lock could outlive its transaction's reply | Checked; [such a lock changes no result](../bugs/locks/lock-of-abandoned-attempt.md) any more | 240 seeds of `claims,queues`, each with all faults, passed with 461 claims that skipped rows |
+| The replay stopped at an unknown outcome | It assumes a commit, and replays again without it if a check fails | Those 240 seeds passed 3 such outcomes and stopped at 6; seeds 1 to 150 passed all 3. None needed the second replay. |
+| A session that never ended excused its seats | It fails `progress` | No seed had one |
+
+The replay still stops where the client has missed the rows of a claim or a sequence value, because it cannot repeat their writes.
+No further attempt was made on the two reverted fixes that random seeds detect unreliably. `TestConcurrentIndexBuildHidesNoRow` and `TestExhaustedSkipLockedScanIsSerializable` are their scripted tests.

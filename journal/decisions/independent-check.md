@@ -61,7 +61,7 @@ Among its faults were 40 kills or terminations and 22 pauses of compute nodes, 3
 
 - [A retry skipped the row that its own earlier attempt had locked](../bugs/locks/lock-of-abandoned-attempt.md). Under 2,600 resets, 9 of 5,321 transactions were wrong before the fix, and 0 of 5,551 after it. The tester wrote that fix and the next.
 - [A wait counted as run time](../bugs/resource-limits/wait-counted-as-run-time.md), which delayed a small read by 21.7 s under overload.
-- A compute node that gets SIGTERM while it starts exits with the error `context canceled`. That was left as it is.
+- A compute node that gets SIGTERM while it starts exits with the error `context canceled`. That [was fixed later](../bugs/operations/compute-node-fails-on-sigterm-during-start.md), and a test requires an exit without an error.
 
 Two checks were narrowed after they failed. One now accepts that exit, once per SIGTERM. The other accepts 55P03 from a `lock_timeout` during `DROP INDEX`, which requests a lock in PostgreSQL too:
 all 11 such errors of two further runs overlapped one, and there was none in 1,294 transactions with only index builds.

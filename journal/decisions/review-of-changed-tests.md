@@ -147,3 +147,46 @@ Its tests detect five of six mutations. The sixth counts prepares above the inst
 Routines now read through cursors, and a critical section may lock its table while others lock one of its rows. The latter is omitted under all faults, where a new node admits `FOR UPDATE`.
 No bug was found in seeds 1 to 150, 200 seeds each of `locks` and `items`, and 60 replays on PostgreSQL. Without weak table locks, `TestGeneratedLocks` failed 6 of 7 runs, too few for
 `scripts/check-mutations`. The replay on PostgreSQL detects a wrong `FOUND` after `FETCH`. `NOWAIT` on a table lock is not generated.
+
+## A fourth review, from `20fead54` to `a6702253`
+
+A developer (a model) who wrote none of them read every removed line of the 50 test files that lost lines.
+
+| File or test | Change | Verdict |
+|---|---|---|
+| `sim/resumed_reader_test.go` | Aligned again for two new cases | Stricter; the three earlier cases are unchanged |
+| `sim/branch_test.go` | `TestBranchDeletionFreesFullStore` deleted | Weaker; restored in `full_store_test.go` |
+| `sim/backlog_test.go` | Each segment counts once; 150 slots from 200, and fewer than 24 requests | Stricter in what is read, weaker in repetitions, [which hedges cause](../bugs/testing/recovery-test-counts-repeated-segment-reads.md) |
+| `sim/exit_evidence_test.go` | The nodes' clocks stop | As strict: leases last, as the setup intends |
+| `sim/undone_slot_test.go`, `sim/storage_health_test.go`, `wal/double_fault_test.go` | The setup also withholds the head's count | The same assertions. The head now reveals these losses, so each needs one more fault. |
+| `wal/seal_test.go` | Exactly 145 reads, from fewer than 80 | A higher cost, of reading the whole ring so that a lost slot hides no commit |
+| `wal/loss_test.go` | 100 ms in place of twice a constant of 50 ms | The same |
+| `sim/undecided_backup_test.go` | Writes are held while the store is copied | As strict; the copy is now of one instant |
+| `sim/replication_test.go` | The refused rewrites fail at their commit | Stricter; the stream's own refusal is still tested, on a catalog as a release left it |
+| `sim/abandoned_lock_test.go`, `sim/generated_test.go`, `sql/limits_test.go`, `ddl/random_test.go`, `objstore/versions_test.go`, `table/table_test.go`, `sql/printed_definitions_test.go` | More cases, fields or objects | Stricter |
+| `sim/implicit_lock_test.go`, `sim/lock_table_test.go`, `sim/ordered_claim_test.go`, `sim/spill_test.go`, `proxy/long_text_test.go`, `proxy/known_bugs_test.go`, `sql/known_regressions_test.go`, `sql/projection_alias_test.go`, `ddl/stale_entries_test.go` | Known bugs became tests of their fixes | Stricter. The buffered cursor is refused, not corrected, and a retry outlasts a `lock_timeout` only from its sixth conflict. |
+| `sim/known_transaction_bugs_test.go`, `sim/load_schema_change_test.go` | A known bug has a narrower trigger | As strict; the earlier trigger has a test that requires the correct result |
+| `sql/known_bugs_test.go` | 13 known bugs deleted | Their statements were run again. **Six still differ from PostgreSQL**, and their tests assert that as a stated difference: an unvalidated domain check, a volatile output beside a set, a lock under an enclosing update, a stable sort key under a lock, the order of unread modifying queries, and `citext` outside the search path. |
+| `e2e/clients/import_test.go` | A known bug became a test of the memory limit, which counts 16 MiB for mapped files in place of their size | Weaker than the limit on all resident memory. The bug is open again, as `TestKnownBugWritersOfWideRowsWaitWithUncountedValues`. |
+| `lsm/model_test.go` | A late delta no longer had the timestamp of the preceding `Put` | Weaker; restored, and 1,500 cases pass |
+| `sql/counter_forms_test.go` | Assignments beside a counter became additions | Follows `0563e99e`, after which such an update locks its row |
+| `sql/statement_effects_test.go` | 40001 for a changed row that still matches, in place of skipping it | Follows the new rule; `changed_candidate_test.go` requires the client's results |
+| `proxy/replay_test.go`, `proxy/retry_test.go` | `PREPARE` no longer prevents a retry | As strict: it moved to the cases that must succeed |
+| `allocator/backoff_test.go` | A shared simulation, whose load follows the ranges | The same bounds, and two more tests |
+| `ddl/upgrade_review_test.go` | A function wraps two casts that are no longer immutable | The same assertions |
+| `e2e/replication_test.go`, `e2e/stored_disks_test.go`, `row/delta_test.go`, `proxy/harness_test.go` | Shared helpers | The same assertions |
+| `cmd/spate/backup_test.go`, `gate_test.go`, `health_test.go`, `ordering_test.go`, `catalog_test.go`, `upgrade_test.go`, `participant/load_test.go`, `request_test.go` | Signatures, fields and format numbers | The same assertions |
+
+### What the earlier reviews left weaker
+
+| Test | Now |
+|---|---|
+| `TestMalformedRequestsGetErrors` | It repeats a request after 503 only if a node has suspected a peer, which none did in 8 runs. A store of one node would need no exception, but the least is three. |
+| The checker of claims | [A session must end](generated-concurrent-sql.md#checks-that-were-omitted-under-faults) |
+| Prepares above the instant | `history.TestTransactionAboveTheInstantChangesNoVote` detects the mutation |
+| The constant that reads the time | The mutation changes nothing, because the only caller also reads the time zone, which sets the same flag. `TestStoredRelativeTimeIsPrintedAsItsLiteral` fails if that flag is ignored. |
+| `TestAutoscalerGrowsAndShrinks` | Unchanged, for the reason above: its original inputs demand a slow engine |
+| The zone loss with manual placement | `TestFailoverAloneRestoresGoodputAfterZoneLoss` has the original rate and bounds, and passed 160 of 160 runs. **It still differs in one way:** the recoveries wait until both replacements have registered. |
+
+Without that wait it failed 3 of 140 runs. In each, only one replacement had registered, and it owned 7 or 8 of 29 ranges, where an even share is 6. Its backlog had not ended after 11 s.
+The outage inflates the survivors' measured load to about 0.75 cores, against 0.5 for the ranges of a lost node, and `placeRanges` fills an empty node to that level. The balancer, which is on by default, corrects it; the placement was not changed.

@@ -38,8 +38,17 @@ against 60 random seeds alone, in the ordinary build:
 
 A missing proof shows only on a sealed node whose clock stopped, which hears from nobody, and which a client still reaches.
 With that as one fault (`wakeIsolated`), and clients that avoid paused nodes, 2 of 160 seeds detect it. `lease` stayed at
-0 of 160. No random workload has a condition stricter than the `CHECK` bound, which `escrow-guard` needs. Those two rest
-on scripted tests and the models.
+0 of 160. Neither workload has a condition stricter than the `CHECK` bound, which `escrow-guard` (now `escrow-invariant`) needs.
+
+Two further random tests aim at those three. Without a mutation, each passed 40 of 40 seeds.
+
+| Mutation | Test | Failing seeds of 20 |
+|---|---|---|
+| `escrow-invariant` | `TestRandomConditionalIncrements`: increments with limits, under all faults | 20 |
+| `lease` | `TestRandomReadsOnSealedNodes`: the bank, and locking reads in a transaction that spans a seal | 6 |
+| `freshness-proof` | The same | 6 |
+
+A first version paused the node for 1.5 to 2.5 s. All 8 of its transactions then failed before their last read, most for a lost connection. The node must wake as soon as it is replaced.
 
 ## What was found
 

@@ -140,12 +140,14 @@ func (m *machine) applyDeltas(t *rapid.T) {
 		lowest := hlc.Timestamp(10)
 		for _, version := range m.rows[string(key)] {
 			wasAssigned := row.FindField(row.FindField(version.Value, row.OrderColumn).Bytes, 2).Kind != row.Absent
-			if version.Kind != Delta || column == 2 && version.Columns&row.GetMask(2) != 0 && wasAssigned != isAssigned {
-				lowest = max(lowest, version.Commit)
+			if version.Kind != Delta {
+				lowest = version.Commit
+			} else if column == 2 && version.Columns&row.GetMask(2) != 0 && wasAssigned != isAssigned {
+				lowest = max(lowest, version.Commit+1)
 			}
 		}
 		if rapid.Bool().Draw(t, "isLate") {
-			commit = rapid.Uint64Range(lowest+1, commit).Draw(t, "commit")
+			commit = rapid.Uint64Range(lowest, commit).Draw(t, "commit")
 		}
 		delta, columns := row.AppendInteger(nil, column, rapid.Int64Range(-500, 500).Draw(t, "amount")), row.GetMask(column)
 		var orders []byte
