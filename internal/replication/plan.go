@@ -13,7 +13,7 @@ import (
 
 // The log has the net effect of a transaction, and not the order of its statements. A stream sends its deletes, then its updates,
 // then its inserts, so a consumer's unique index can only object to an update that takes the key of another updated row. Such an
-// update is sent as a delete and an insert. update_order.go avoids most of those for a publication without deletes.
+// update is sent as a delete and an insert. update_order.go has the rules for a publication that lacks either.
 
 const replacement = catalog.PublishesDelete | catalog.PublishesInsert
 
@@ -87,25 +87,15 @@ func (c *tableChanges) needsOldIdentity(change rowChange) bool {
 // getOperations returns the messages that the stream has for change.
 func (p *tablePlan) getOperations(change rowChange) catalog.Operations {
 	operations := p.classifyChange(change)
-	if operations == catalog.PublishesUpdate && p.canReplaceRows() && (p.breaksCycle(change) || p.mayTakeReleasedKey(change)) {
+	if operations == catalog.PublishesUpdate && p.operations.Contains(replacement) && p.mayTakeReleasedKey(change) {
 		return replacement
 	}
 	return operations & p.operations
 }
 
-// canReplaceRows reports whether an update may be sent as a delete and an insert. Without inserts, a consumer may lack the row.
-func (p *tablePlan) canReplaceRows() bool {
-	return p.operations.Contains(replacement) || p.operations.Contains(catalog.PublishesInsert|catalog.PublishesUpdate)
-}
-
-// mayHaveMessages is false only if getOperations has operation for no change.
-func (p *tablePlan) mayHaveMessages(operation catalog.Operations) bool {
-	return p.present&operation != 0 && (p.operations.Contains(operation) || operation == catalog.PublishesDelete && p.canReplaceRows())
-}
-
-// mayTakeReleasedKey is false if the updateOrder sends change after the release, or shows that it takes no key.
+// mayTakeReleasedKey reports whether the update change may take a unique key of another updated row.
 func (p *tablePlan) mayTakeReleasedKey(change rowChange) (mayTake bool) {
-	if p.releasedKeys != nil && (p.operations.Contains(replacement) || p.lacksIndexEntries()) {
+	if p.releasedKeys != nil {
 		p.visitChangedKeys(change, func(oldHash, newHash uint64) {
 			count := p.releasedKeys[newHash]
 			mayTake = mayTake || newHash != 0 && (p.hasUncountedKeys || count > 1 || count == 1 && oldHash != newHash)

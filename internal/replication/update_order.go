@@ -18,10 +18,8 @@ import (
 type updateOrder struct {
 	// predecessors maps each row that has taken a primary key or an entry of a unique index to the remaining rows that had it.
 	predecessors map[string][]string
-	// sortedKeys has the keys of predecessors, each after its predecessors unless those are in cycleKeys.
+	// sortedKeys has the keys of predecessors, each after its predecessors, except within a cycle.
 	sortedKeys [][]byte
-	// cycleKeys has one row of each cycle. No order is valid unless that is deleted first and inserted last.
-	cycleKeys map[string]bool
 }
 
 // orderUpdates sets the updateOrder of plan.
@@ -34,16 +32,14 @@ func (s *stream) orderUpdates(ctx context.Context, plan *tablePlan, parts []node
 		return nil
 	}
 	for key := range plan.oldKeys {
-		if predecessor, hasLeft := plan.newKeys[key]; hasLeft {
+		if predecessor, hasLeft := plan.newKeys[key]; hasLeft && plan.steps == nil {
 			plan.predecessors[key] = []string{predecessor}
 		}
 	}
 	if plan.releasedKeys != nil {
 		err = s.addIndexPredecessors(ctx, plan, parts)
 	}
-	if plan.sortTopologically(); len(plan.cycleKeys) > 0 {
-		plan.present |= replacement
-	}
+	plan.sortedKeys = sortTopologically(plan.predecessors)
 	return err
 }
 
@@ -76,10 +72,6 @@ func (s *stream) addIndexPredecessors(ctx context.Context, plan *tablePlan, part
 	return err
 }
 
-func (p *tablePlan) breaksCycle(change rowChange) bool {
-	return len(p.cycleKeys) > 0 && p.cycleKeys[string(table.AppendPrimaryKey(nil, p.table, change.newRow))]
-}
-
 // visitInDependencyOrder is visitChanges in the updateOrder.
 func (p *tablePlan) visitInDependencyOrder(ctx context.Context, visit func(rowChange) error) error {
 	if len(p.sortedKeys) == 0 {
@@ -104,29 +96,22 @@ func (p *tablePlan) visitInDependencyOrder(ctx context.Context, visit func(rowCh
 	return err
 }
 
-// sortTopologically sets sortedKeys and cycleKeys. It does not recurse, because a chain can have every row of a table.
-func (o *updateOrder) sortTopologically() {
-	const unvisited, onStack, sorted = 0, 1, 2
-	states := map[string]byte{}
-	o.cycleKeys = map[string]bool{}
-	for _, root := range slices.Sorted(maps.Keys(o.predecessors)) {
-		if states[root] != unvisited {
+// sortTopologically returns the keys of predecessors. It does not recurse, because a chain can have every row of a table.
+func sortTopologically(predecessors map[string][]string) (sorted [][]byte) {
+	isVisited := map[string]bool{}
+	for _, root := range slices.Sorted(maps.Keys(predecessors)) {
+		if isVisited[root] {
 			continue
 		}
-		states[root] = onStack
+		isVisited[root] = true
 		for stack := []string{root}; len(stack) > 0; {
 			top := stack[len(stack)-1]
-			predecessors := o.predecessors[top]
-			if index := slices.IndexFunc(predecessors, func(key string) bool { return states[key] == unvisited && o.predecessors[key] != nil }); index >= 0 {
-				stack, states[predecessors[index]] = append(stack, predecessors[index]), onStack
-				continue
+			if index := slices.IndexFunc(predecessors[top], func(key string) bool { return !isVisited[key] && predecessors[key] != nil }); index >= 0 {
+				stack, isVisited[predecessors[top][index]] = append(stack, predecessors[top][index]), true
+			} else {
+				stack, sorted = stack[:len(stack)-1], append(sorted, []byte(top))
 			}
-			for _, key := range predecessors {
-				if states[key] == onStack {
-					o.cycleKeys[key] = true
-				}
-			}
-			stack, states[top], o.sortedKeys = stack[:len(stack)-1], sorted, append(o.sortedKeys, []byte(top))
 		}
 	}
+	return sorted
 }

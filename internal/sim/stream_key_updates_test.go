@@ -43,7 +43,8 @@ func TestStreamWithoutDeletesHasAKeyUpdateAsAnUpdate(t *testing.T) {
 			},
 			{
 				"insert, update", "UPDATE loads SET id = -id; UPDATE loads SET id = 7 + id",
-				"D loads (id=4), U loads (id=3) (amount=1 id=4), I loads (amount=2 id=3)",
+				"U loads (id=3) (amount=1 id=-3), U loads (id=4) (amount=2 id=-4), U loads (id=-4) (amount=2 id=3), U loads (id=-3) (amount=1 id=4), " +
+					"U loads (amount=2 id=3), U loads (amount=1 id=4)",
 			},
 			{
 				"insert, update", "UPDATE loads SET id = 5 WHERE id = 3; INSERT INTO loads VALUES (3, 3); UPDATE loads SET id = 6 WHERE id = 3",
@@ -76,17 +77,12 @@ func TestStreamWithoutDeletesHasKeyUpdatesOfAnyTypeAndNumber(t *testing.T) {
 	})
 }
 
-func TestStreamWithoutDeletesReplacesARowThatNoOrderOfUpdatesCanSend(t *testing.T) {
+// A delete and an insert would reset the columns that only the consumer has.
+func TestStreamWithoutDeletesReplacesNoRow(t *testing.T) {
 	runWithStream(t, Options{NodeCount: 1, HistoryPeriod: history.DefaultPeriod}, func(f *streamFixture) {
-		f.readChanges("DELETE FROM items WHERE id NOT IN (1, 2); INSERT INTO loads VALUES (1, 1), (2, 2)")
+		f.readChanges("CREATE UNIQUE INDEX ON loads (amount); INSERT INTO loads VALUES (1, 1), (2, 2)")
 		f.publishOnly("insert, update")
-		for _, step := range [][2]string{
-			{"UPDATE items SET label = -label; UPDATE items SET label = 3 + label", "D items (id=1), U items (amount=0 id=2 label=1), I items (amount=0 id=1 label=2)"},
-			{"UPDATE loads SET amount = amount + 1; CREATE UNIQUE INDEX ON loads (amount)", "D loads (id=1), U loads (amount=3 id=2), I loads (amount=2 id=1)"},
-			{"ALTER TABLE loads ALTER amount TYPE bigint USING amount + 1", "D loads (id=1), U loads (amount=4 id=2), I loads (amount=3 id=1)"},
-		} {
-			require.Equal(f, []string{step[1]}, f.readChanges(step[0]), step[0])
-		}
+		require.Equal(f, []string{"U loads (amount=1 id=2), U loads (amount=2 id=1)"}, f.readChanges("UPDATE loads SET amount = -amount; UPDATE loads SET amount = 3 + amount"))
 	})
 }
 
@@ -99,8 +95,8 @@ func TestStreamWithoutDeletesFollowsRandomUpdatesOfKeys(t *testing.T) {
 		for range 60 {
 			var script strings.Builder
 			for range random.IntN(40) {
-				fmt.Fprintf(&script, "UPDATE items SET %[1]s = %[2]d WHERE id = %[3]d AND NOT EXISTS (SELECT FROM items WHERE %[1]s = %[2]d); ",
-					[]string{"id", "label"}[random.IntN(2)], random.IntN(valueCount), random.IntN(valueCount))
+				fmt.Fprintf(&script, "UPDATE items SET id = %[1]d, amount = amount + 1 WHERE id = %[2]d AND NOT EXISTS (SELECT FROM items WHERE id = %[1]d); ",
+					random.IntN(valueCount), random.IntN(valueCount))
 			}
 			f.admin.mustRunScript(script.String() + "UPDATE items SET amount = amount + 1 WHERE id = 0")
 		}
@@ -110,10 +106,20 @@ func TestStreamWithoutDeletesFollowsRandomUpdatesOfKeys(t *testing.T) {
 }
 
 // See journal/bugs/backup-and-replication/stream-without-deletes-misorders-unique-updates.md.
-func TestKnownBugStreamWithoutInsertsCannotExchangeUniqueValues(t *testing.T) {
+func TestKnownBugStreamWithoutDeletesCannotExchangeUniqueValues(t *testing.T) {
 	runWithStream(t, Options{NodeCount: 1, HistoryPeriod: history.DefaultPeriod}, func(f *streamFixture) {
-		f.publishOnly("update")
+		f.publishOnly("insert, update")
 		f.admin.mustRunScript("UPDATE items SET label = -label WHERE id IN (1, 2); UPDATE items SET label = 3 + label WHERE id IN (1, 2)")
+		require.ErrorContains(f, f.catchUp(f.T, f.admin), "is a duplicate")
+	})
+}
+
+// See journal/bugs/backup-and-replication/exchange-sends-unpublished-delete.md.
+func TestKnownBugStreamWithoutDeletesCannotExchangeNumericKeys(t *testing.T) {
+	runWithStream(t, Options{NodeCount: 1, HistoryPeriod: history.DefaultPeriod}, func(f *streamFixture) {
+		f.readChanges("ALTER TABLE loads ALTER id TYPE numeric; INSERT INTO loads VALUES (1, 1), (2, 2)")
+		f.publishOnly("insert, update")
+		f.admin.mustRunScript("UPDATE loads SET id = -id; UPDATE loads SET id = 3 + id")
 		require.ErrorContains(f, f.catchUp(f.T, f.admin), "is a duplicate")
 	})
 }

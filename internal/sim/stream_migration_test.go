@@ -27,6 +27,14 @@ func TestStreamHasANewTableThatReplacesAnotherUnderItsFirstName(t *testing.T) {
 	})
 }
 
+func TestNewTableIsWrittenAfterItIsRenamedAndPublished(t *testing.T) {
+	runWithStream(t, Options{NodeCount: 1, HistoryPeriod: history.DefaultPeriod}, func(f *streamFixture) {
+		f.Tables["next"] = &pgoutputtest.Table{}
+		require.Equal(f, []string{"I next (id=1), I next (id=2)"}, f.readChanges(`CREATE TABLE next AS SELECT 1 AS id; DROP TABLE events;
+			ALTER TABLE next RENAME TO events; ALTER PUBLICATION changes ADD TABLE events; INSERT INTO events VALUES (2)`))
+	})
+}
+
 func TestStreamHasTheLabelsAndColumnsOfAWriteAsTheyWereThen(t *testing.T) {
 	runWithStream(t, Options{NodeCount: 1, HistoryPeriod: history.DefaultPeriod}, func(f *streamFixture) {
 		f.readChanges("CREATE TYPE tier AS ENUM ('a', 'b'); ALTER TABLE loads ADD tiers tier[], ADD twice int GENERATED ALWAYS AS (2 * id) STORED")

@@ -190,6 +190,8 @@ func TestSubscriptionPassesAKeyUpdateOnToAPublicationWithoutDeletes(t *testing.T
 		f.source.mustRunScript("UPDATE items SET id = id - 1")
 		f.requireEqualTables("items")
 		archive.waitForValue("SELECT format('%s rows from %s', count(*), min(id)) FROM items", "24 rows from -1")
+		f.source.mustRunScript("UPDATE items SET id = id + 100 WHERE id IN (1, 2); UPDATE items SET id = 103 - id WHERE id > 100")
+		archive.waitForValue("SELECT format('label %s', label) FROM items WHERE id = 1", "label 3")
 	})
 }
 

@@ -47,6 +47,10 @@ func CheckPublishedWrite(host Host, id kv.ObjectID) error {
 // not tell them apart. It fails if that would be wrong for the earlier ones.
 func AdmitLaterWrite(host Host, schema *catalog.Catalog, record *catalog.EarlierWrites) error {
 	target := schema.GetTable(record.Table)
+	if record.FirstName != "" { // A stream has all rows of a new table.
+		record.Operations = schema.MapOperations(target)
+		return nil
+	}
 	refuse := func(change string) error {
 		return sqlerr.NewUnsupported(`a write to table "%s" both before and after %s, in one transaction,`, target.Name, change)
 	}

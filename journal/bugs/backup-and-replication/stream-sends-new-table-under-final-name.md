@@ -8,6 +8,9 @@ Found by an independent tester (a model). One transaction created `t_new`, fille
 
 **Rejected.** `TRUNCATE` under the final name: a consumer that swaps afterwards would be left with its empty `t_new`. The earlier definition for every new table: a consumer that has run the whole migration first works since 0.5.0, and would stop.
 
-**Cost.** None.
+**Regression.** A later write after `ALTER PUBLICATION ... ADD TABLE` got 0A000, as for an older table (write-after-publishing-renamed-table-is-refused, by an independent tester, a model).
+It now replaces the recorded publications (`TestNewTableIsWrittenAfterItIsRenamedAndPublished`).
+
+**Cost.** As in PostgreSQL, such a table's rows are not sent if it joins the publication only after its last write.
 
 **Test.** `TestStreamHasANewTableThatReplacesAnotherUnderItsFirstName`.

@@ -11,11 +11,9 @@ Hashes of the key columns do not suffice: under a predicate, as in the first cas
 
 **Test.** `TestStreamWithoutDeletesOrdersTheUpdatesOfUniqueKeys`.
 
-**Second fix.** Rows that exchange their values have no valid order, and the log lacks the temporary value. If the publication has inserts, one row of each cycle is now deleted first and inserted last, as under the default publication.
-The consumer ends with the rows that PostgreSQL would give it. A rewrite, or an index that the transaction creates, has no old entries, so the hashes of the default publication select the rows there
-(`TestStreamWithoutDeletesReplacesARowThatNoOrderOfUpdatesCanSend`). Such a consumer can therefore get a delete, always followed by the insert of that row.
+**Failed attempt.** One row of each cycle was deleted first and inserted last, if the publication had inserts. [That was undone](exchange-sends-unpublished-delete.md), because it lost data on consumers.
 
-**Rejected.** Refusing the statement would fail an application's ordinary exchange, also where no consumer has the index. An invented temporary value, such as NULL, would show every consumer a row that never existed, and can violate its checks.
-
-**Open.** With `update` but without `insert`, a consumer may lack the row, and the insert would silently add it. So those cases still stop it with an error. Nothing is skipped, and it continues once its index is dropped.
-`TestKnownBugStreamWithoutInsertsCannotExchangeUniqueValues` shows it.
+**Open.** Rows that exchange their values have no valid order, and the log lacks the temporary value. A rewrite, or an index that the transaction creates, has no old entries. Both stop the subscriber with an error.
+Nothing is skipped, and the subscriber continues once its index is dropped. Refusing the statement would fail an application's ordinary exchange, also where no consumer has the index.
+An invented temporary value, such as NULL, would show every consumer a row that never existed, and can violate its checks. Logging the intermediate rows would need values that only the log keeps, and a cost for every update of a unique column.
+`TestKnownBugStreamWithoutDeletesCannotExchangeUniqueValues` shows the first.
