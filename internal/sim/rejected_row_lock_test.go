@@ -52,6 +52,30 @@ func TestCursorOverSortedKeyListReturnsLatestVersions(t *testing.T) {
 	}
 }
 
+func TestCursorOverSortedKeyListTestsRowAtItsFetch(t *testing.T) {
+	for _, condition := range []string{"total >= 0", "total + id >= id"} {
+		for total, expected := range map[string][2]string{"9": {"[1 9]", "[0]"}, "-9": {"", "[0][1]"}} {
+			runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+				s.createChildren("id", "")
+				writer := s.openSession("BEGIN", insertChild, "UPDATE counters SET total = "+total+" WHERE id = 1")
+				holder := s.openSession("BEGIN", "DECLARE claims CURSOR FOR SELECT id, total FROM counters WHERE id IN (1, 2) AND "+condition+" ORDER BY code DESC FOR UPDATE")
+				require.Equal(t, "[2 0]", holder.requireRows("FETCH claims"))
+				time.AfterFunc(time.Second, func() { writer.requireRows("COMMIT") })
+				require.Equal(t, expected[0], holder.requireRows("FETCH claims"), condition)
+				require.Equal(t, expected[1], s.openSession().requireRows(listUnlockedCounters), condition)
+				s.openSession().requireSQLState("55P03", "SELECT FROM counters WHERE id = 2 FOR KEY SHARE NOWAIT")
+			})
+		}
+	}
+}
+
+func TestCursorOverSortedKeyListComputesNoSortKeyOfRejectedRow(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		holder := s.openSession("BEGIN", "DECLARE claims CURSOR FOR SELECT id FROM counters WHERE id IN (0, 1, 2) AND id + total > 0 ORDER BY 2 / id FOR UPDATE")
+		require.Equal(t, "[2][1]", holder.requireRows("FETCH ALL claims"))
+	})
+}
+
 func TestCursorOverSortedKeyListFailsAfterChangeOfSortKey(t *testing.T) {
 	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
 		holder := s.openSession("BEGIN", "DECLARE claims CURSOR FOR SELECT id FROM counters WHERE id IN (1, 2) ORDER BY total + id FOR UPDATE")

@@ -143,6 +143,7 @@ func (s *scope) bindOrDefault(node *ast.Node) *tree.Expression {
 
 // bindAssignments binds a SET clause.
 func (m *modificationBinder) bindAssignments(s *scope, nodes []*ast.Node) {
+	m.earlierTargets = append(m.earlierTargets, m.writer.Table) // the assignments of a row follow the changes of earlier rows
 	s = s.inClause("UPDATE", 0)
 	var (
 		tuple    []*tree.Expression
@@ -245,7 +246,6 @@ func (s *scope) bindUpdate(statement *ast.UpdateStmt) *tree.Query {
 	return s.bindQuery(statement, func(s *scope, q *tree.Query) {
 		m := s.newModification("UPDATE", statement.Relation)
 		m.bindSelection(s, statement.FromClause, statement.WhereClause, tree.NoKeyUpdateLock)
-		m.earlierTargets = append(m.earlierTargets, m.writer.Table) // the assignments of a row follow the changes of earlier rows
 		m.bindAssignments(s, statement.TargetList)
 		m.omitChecksOfCopies(nil)
 		m.finishModification(s, q, statement.ReturningClause, m.After, s.relations[1:])

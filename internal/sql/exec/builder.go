@@ -143,6 +143,8 @@ func (b *Builder) linkOperator(node *plan.Node, next Step) Step {
 		return b.linkLockUpgrade(o, next)
 	case *plan.UnlockingFilterOperator:
 		return b.linkUnlockingFilter(o, next)
+	case *plan.CursorLockOperator:
+		return b.linkCursorLock(o, next)
 	case *plan.LockOperator:
 		return b.linkLock(o, next)
 	case *plan.ChangeOperator:

@@ -58,12 +58,19 @@ func haveEqualFields(left, right []byte, columns row.Mask) bool {
 	return bytes.Equal(left, right) || columns != 0 && bytes.Equal(selectFields(left), selectFields(right))
 }
 
-// linkCursorLock is linkLock for plan.LockOperator.IsForCursor.
-func (b *Builder) linkCursorLock(o *plan.LockOperator, next Step) Step {
+func (b *Builder) linkCursorLock(o *plan.CursorLockOperator, next Step) Step {
+	defer func() { b.lockerCount++ }()
+	scan, firstOptions, accept, filterState := o.Scan, o.Options, next, newState[scanState](b)
+	if o.IsUpgraded {
+		firstOptions.LocksKeys, accept = false, newLockUpgrade(scan.Source, o.Decoder, o.Options, scan.Filter, next)
+	}
+	testRow := newUnlockingFilter(scan.Source, o.Options.Mode, scan.Filter, accept)
 	return b.Build(o.Input, func(f *Frame) error {
 		if !f.isCursorAt(f.Before) {
 			return next(f)
 		}
-		return f.lockRow(o.Source, o.Decoder, o.Options, next)
+		options := firstOptions
+		options.Filter = filterState.get(f).evaluateRowFilter(f, scan.LockFilter)
+		return f.lockRow(scan.Source, o.Decoder, options, testRow)
 	})
 }

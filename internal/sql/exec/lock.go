@@ -24,15 +24,24 @@ func (b *Builder) linkUnlockingFilter(o *plan.UnlockingFilterOperator, next Step
 }
 
 func (b *Builder) linkLockUpgrade(o *plan.LockUpgradeOperator, next Step) Step {
-	testRow := newUnlockingFilter(o.Source, o.Options.Mode, o.Conjuncts, next)
+	upgrade := newLockUpgrade(o.Source, o.Decoder, o.Options, o.Conjuncts, next)
 	return b.Build(o.Input, func(f *Frame) error {
 		if o.HasCursorScan && f.isCursorAt(f.Before) {
 			return next(f)
-		} else if err := f.Execution.Txn.DiscardRead(f.Execution.Context, f.encodeRowKey(o.Source)); err != nil {
+		}
+		return upgrade(f)
+	})
+}
+
+// newLockUpgrade returns the step of a plan.LockUpgradeOperator.
+func newLockUpgrade(source *tree.TableSource, decoder *table.Decoder, options kv.ReadOptions, conjuncts []*tree.Expression, next Step) Step {
+	testRow := newUnlockingFilter(source, options.Mode, conjuncts, next)
+	return func(f *Frame) error {
+		if err := f.Execution.Txn.DiscardRead(f.Execution.Context, f.encodeRowKey(source)); err != nil {
 			return err
 		}
-		return f.lockRow(o.Source, o.Decoder, o.Options, testRow)
-	})
+		return f.lockRow(source, decoder, options, testRow)
+	}
 }
 
 // lockRow reads the row of source again with options, and calls next unless it is absent.
@@ -55,9 +64,6 @@ func (f *Frame) encodeRowKey(source *tree.TableSource) []byte {
 
 func (b *Builder) linkLock(o *plan.LockOperator, next Step) Step {
 	defer func() { b.lockerCount++ }()
-	if o.IsForCursor {
-		return b.linkCursorLock(o, next)
-	}
 	lookup := &batchLookup{
 		saved: o.Saved, options: o.Options,
 		demand: o.BatchSize, state: newState[lookupState](b), lockFilter: o.Filter,

@@ -144,8 +144,8 @@ func (p *planner) planLockedRows(q *tree.Query, request planRequest, sortInputs 
 				scan = planLockUpgrade(scan, lock, saved, locking.Filter, isSorted)
 			}
 			if isSorted {
-				locking.CursorScan = newCursorScan(locking, sortInputs)
-				scan = planCursorLock(sort(scan, saved), lock, saved)
+				locking.CursorScan = newCursorScan(locking, q, sortInputs)
+				scan = planCursorLock(sort(scan, saved), locking, lock, saved)
 			}
 			return p.planOneTimeFilters(scan, oneTimeFilters)
 		}
@@ -213,11 +213,14 @@ func (p *planner) newLockingScan(q *tree.Query, request planRequest) *TableScan 
 	return scan
 }
 
-// newCursorScan returns the TableScan.CursorScan of locking. It reads only what the filter and the order need, so that other
-// changes of an unfetched row are no conflict.
-func newCursorScan(locking *TableScan, sortInputs tree.SlotSet) *TableScan {
+// newCursorScan returns the TableScan.CursorScan of locking, which finds the rows of q. It reads only what the order needs, so that other
+// changes of an unfetched row are no conflict. It keeps the filter if a sort key is computed, and so could fail for a rejected row.
+func newCursorScan(locking *TableScan, q *tree.Query, sortInputs tree.SlotSet) *TableScan {
 	scan, source := *locking, locking.Source
 	scan.LocksEachRow = false
+	if len(q.SortValues) == 0 && collect.All(q.Order, func(key tree.SortKey) bool { return key.Value.Kind == tree.SlotKind }) {
+		scan.Filter = nil
+	}
 	scan.Decoder = table.NewDecoder(source.Table.Primary, source.GetPositions(sortInputs.Union(source.GetKeySlots(), tree.GetInputs(scan.Filter...))))
 	scan.Options, scan.LockFilter = kv.ReadOptions{Scope: kv.LatestRow, Columns: scan.Decoder.GetMask(), HighColumns: scan.Decoder.GetHighColumns()}, nil
 	return &scan
@@ -231,10 +234,11 @@ func planLockUpgrade(input *Node, lock *tree.RowLock, saved tree.SlotSet, conjun
 	})
 }
 
-// planCursorLock takes lock on the rows of a TableScan.CursorScan. That read is validated, so they need no further test.
-func planCursorLock(input *Node, lock *tree.RowLock, saved tree.SlotSet) *Node {
-	decoder := newValueDecoder(lock.Source, saved)
-	return input.wrap("", &LockOperator{Input: input, Source: lock.Source, Decoder: decoder, Options: getLockOptions(lock, decoder), IsForCursor: true})
+// planCursorLock locks and tests each row of the CursorScan of locking, as locking itself would.
+func planCursorLock(input *Node, locking *TableScan, lock *tree.RowLock, saved tree.SlotSet) *Node {
+	decoder := newValueDecoder(lock.Source, saved.Union(tree.GetInputs(locking.Filter...)))
+	options := getLockOptions(lock, decoder)
+	return input.wrap("", &CursorLockOperator{Input: input, Scan: locking, Decoder: decoder, Options: options, IsUpgraded: options.LocksKeys != locking.Options.LocksKeys})
 }
 
 // mustTestBeforeLock reports whether lock, if it preceded the test of conjuncts, could wait for the inserts that reference a rejected row.

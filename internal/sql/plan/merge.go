@@ -52,7 +52,7 @@ func (m *mergePlanner) planMerge(needed tree.SlotSet) *Node {
 	})
 	operator := &MergeOperator{
 		Input: input, Merge: m.Merge, Targets: targets, Decoder: newValueDecoder(m.Before, m.Before.Slots),
-		Saved: input.Provides.Intersect(needed.Union(m.HasTarget.Inputs)),
+		Saved: input.Provides.Intersect(needed.Union(m.Before.Slots)), // Decoder overwrites slots that the running join still needs.
 	}
 	lock := &tree.RowLock{Source: m.Before, Strength: tree.UpdateLock}
 	if slices.ContainsFunc(m.Actions, func(action *tree.MergeAction) bool { return action.Command == "UPDATE" }) {

@@ -38,6 +38,16 @@ type UnlockingFilterOperator struct {
 	Conjuncts []*tree.Expression
 }
 
+// CursorLockOperator passes its input on unchanged, unless it runs in a cursor. It then locks each row with Options, and applies the filters of Scan.
+type CursorLockOperator struct {
+	Input   *Node
+	Scan    *TableScan
+	Decoder *table.Decoder
+	Options kv.ReadOptions
+	// IsUpgraded makes a test under a weaker lock precede that, as for LockUpgradeOperator.
+	IsUpgraded bool
+}
+
 // LockUpgradeOperator replaces the lock of FOR NO KEY UPDATE on each row by that of Options. The holders of the row's keys may update it
 // while it waits for them, so it discards the first read, and tests Conjuncts again.
 type LockUpgradeOperator struct {
@@ -53,8 +63,6 @@ type LockUpgradeOperator struct {
 // LockOperator locks and reads the rows of Source. If a slot of Compared has changed, the row's position or join partners are
 // outdated: it is omitted if it fails RowConditions, and is a conflict otherwise.
 type LockOperator struct {
-	// With IsForCursor, the operator passes its input on unchanged, unless it runs in a cursor.
-	IsForCursor   bool
 	Input         *Node
 	Source        *tree.TableSource
 	Decoder       *table.Decoder

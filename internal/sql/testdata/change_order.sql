@@ -308,3 +308,30 @@ WITH deleted AS (DELETE FROM shelves RETURNING ARRAY(SELECT id FROM shelves lock
     SELECT 2: array integer[]
     {3}
     {}
+-- A batch of MERGE can end within the matches of one target row, whose join then still needs its columns.
+CREATE TABLE benches (id int PRIMARY KEY, section int, price int)
+    CREATE TABLE
+CREATE TABLE offers (id int PRIMARY KEY, section int, price int, is_current bool)
+    CREATE TABLE
+CREATE INDEX ON offers (section)
+    CREATE INDEX
+INSERT INTO benches SELECT n, n, 0 FROM generate_series(1, 200) n
+    INSERT 0 200
+INSERT INTO offers SELECT n, n / 7, n / 7, n % 7 = 6 FROM generate_series(0, 5999) n
+    INSERT 0 6000
+ANALYZE benches, offers
+    ANALYZE
+MERGE INTO benches USING offers ON benches.section = offers.section AND benches.section >= offers.price WHEN MATCHED AND is_current THEN UPDATE SET price = offers.price WHEN NOT MATCHED BY SOURCE THEN DELETE
+    MERGE 200
+SELECT count(*), count(*) FILTER (WHERE price = id) FROM benches
+    SELECT 1: count bigint, count bigint
+    200|200
+-- The assignments of an upsert and of MERGE follow the changes of earlier rows too.
+INSERT INTO benches VALUES (1), (2) ON CONFLICT (id) DO UPDATE SET price = (SELECT section FROM benches earlier WHERE earlier.id = benches.id - 1 FOR UPDATE) RETURNING id, price
+    INSERT 0 2: id integer, price integer
+    1|null
+    2|null
+MERGE INTO benches USING (VALUES (4), (5)) source (id) ON source.id = benches.id WHEN MATCHED THEN UPDATE SET price = (SELECT section FROM benches earlier WHERE earlier.id = benches.id - 1 FOR UPDATE) RETURNING benches.id, price
+    MERGE 2: id integer, price integer
+    4|3
+    5|null

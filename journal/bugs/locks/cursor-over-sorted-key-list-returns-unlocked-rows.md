@@ -4,7 +4,7 @@ Found by an independent tester (a model). With `WHERE id IN (...) ORDER BY other
 
 **Cause.** Rows that are named by key are locked by their first read, which put the sort above the locks.
 
-**Fix.** In a cursor, the first read takes no lock. It reads the latest versions of only the columns that the conditions and the order use (`kv.LatestRow`), and is validated.
+**Fix.** In a cursor, the first read takes no lock. It reads the latest versions of only the columns that [the order uses](sorted-key-cursor-fails-after-lock-wait.md) (`kv.LatestRow`), and is validated.
 Each fetch then locks and reads its row, and omits one that the transaction has changed. With `SKIP LOCKED`, the query finds and sorts its rows as any other claim does.
 
 **Failed attempts.**
@@ -15,7 +15,7 @@ Each fetch then locks and reads its row, and omits one that the transaction has 
   An independent tester (a model) found the latter.
 - Those locks became implicit, which [failed the cursor](sorted-key-list-cursor-fails-after-update-of-unfetched-row.md) after an update of any column, since an exclusive read covers all.
 
-**Cost.** Further requests for each row of such a cursor. A concurrent change of an unfetched row's sort key or condition no longer waits, but gives the cursor 40001, as for a range of keys and as in a serializable
+**Cost.** Further requests for each row of such a cursor. A concurrent change of an unfetched row's sort key no longer waits, but gives the cursor 40001, as for a range of keys and as in a serializable
 transaction of PostgreSQL.
 
 **Test.** `sim.TestCursorOverSortedKeyListLocksRowsAtTheirFetch`, `sim.TestCursorOverSortedKeyListReturnsLatestVersions`, `sim.TestCursorOverSortedKeyListFailsAfterChangeOfSortKey`,
