@@ -108,7 +108,8 @@ type FixedSnapshot struct {
 	Timestamp, CatalogHash uint64
 	// IsGlobal says that no commit above Timestamp was acknowledged before the transaction began.
 	IsGlobal bool
-	// IsImported says that a client has named the snapshot, so its timestamp must not advance a clock.
+	// IsImported says that a client has named the snapshot, so its timestamp must not advance a clock. Its CatalogHash is one of
+	// the caller of Begin, which must compare it.
 	IsImported bool
 }
 

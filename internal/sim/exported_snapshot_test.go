@@ -71,6 +71,22 @@ func TestExportKeepsTheSnapshotOfItsTransaction(t *testing.T) {
 	})
 }
 
+func TestSnapshotIsImportedAfterChangesOfTemporaryObjectsOnly(t *testing.T) {
+	runWithStream(t, Options{NodeCount: 2, HistoryPeriod: history.DefaultPeriod}, func(f *streamFixture) {
+		exporter, importer := f.connect(""), f.connect("")
+		f.admin.mustRunScript("CREATE TEMP TABLE earlier (id serial PRIMARY KEY)")
+		f.requireState(exporter, "BEGIN READ ONLY", "")
+		start := "BEGIN; SET TRANSACTION SNAPSHOT '" + f.queryValue(exporter, "SELECT pg_export_snapshot()") + "'"
+		f.admin.mustRunScript("DROP TABLE earlier; DELETE FROM items")
+		f.requireState(f.connect(""), "CREATE TEMP TABLE later (id serial PRIMARY KEY)", "")
+		f.requireState(importer, start, "")
+		require.Equal(f, fmt.Sprint(streamedAccountCount), f.queryValue(importer, "SELECT count(*) FROM items"))
+		f.requireState(importer, "COMMIT", "")
+		f.admin.mustRunScript("CREATE INDEX ON items (amount)")
+		f.requireState(importer, start+"; SELECT count(*) FROM items WHERE amount = 0", "40001")
+	})
+}
+
 func TestImportedSnapshotContinuesAfterItsFirstQueryHasRunAgain(t *testing.T) {
 	markParallel(t)
 	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {

@@ -47,5 +47,13 @@ func (c call) exportSnapshot() any {
 		return err
 	}
 	snapshot, err := txn.ExportSnapshot(ctx)
-	return chooseValue(err != nil, err, formatSnapshotID(snapshot, key))
+	if err != nil {
+		return err
+	}
+	schema, err := c.host.LoadCatalog()
+	if err != nil {
+		return err
+	}
+	snapshot.CatalogHash = schema.HashPermanentObjects()
+	return formatSnapshotID(snapshot, key)
 }

@@ -89,7 +89,7 @@ func (t *Txn) resumeSnapshot(snapshot *kv.FixedSnapshot) error {
 	db := t.db
 	if snapshot.IsImported && snapshot.Timestamp > t.snapshot {
 		return kv.ErrUnknownSnapshot
-	} else if db.hashCatalog(t.catalog.Committed) != snapshot.CatalogHash {
+	} else if !snapshot.IsImported && db.hashCatalog(t.catalog.Committed) != snapshot.CatalogHash {
 		return wire.ErrSchemaChanged
 	}
 	db.Clock.Observe(snapshot.Timestamp)
