@@ -73,3 +73,19 @@ clients retry. The test now does too. With a partition of 300 ms injected, it fa
 alone did not reproduce it in 160 runs.
 
 Medusa and Vendure do not retry 40001, so CI runs the applications after its parallel steps. That took 95 s on a busy machine, without the installation.
+Only their position differs; no check of theirs was narrowed. Both passed one run at a load average of 39 to 53 on 32 cores. They stay there, because 40001 is a correct answer that they would report as a failure.
+
+## Three tests of real processes under a CPU shortage
+
+`TestAutoscalerGrowsAndShrinks`, `TestCost` and `TestSteadyState` had failed at load averages of 50 and more. Each ran once on all 32 cores of a machine with other work, and once confined by `taskset` to cores that it also shared.
+For the first, a changed copy checked the history before it compared the counts.
+
+| Test | All cores | Confined |
+|---|---|---|
+| `TestAutoscalerGrowsAndShrinks` | At a load average of 50, all 676,558 requests completed, in 244 s of CPU | On 2 cores, 185,545 of 676,629 completed. The others got no error from Spate, and no connection was dropped. The cluster grew to 16 nodes and returned to 4, with four more seals than the scale-in needs. The history passed its check after a kill of all nodes. |
+| `TestCost` | Passed at a load average of 30. 8,000 PUTs/s cost 439 µs each, or 3.5 cores. | On 1 core, 800 PUTs/s passed with the usual latency. At 8,000, about 27,700 of 40,000 exceeded the test's timeout of 30 s. There was no other error. |
+| `TestSteadyState` | Passed at a load average of 50, in 138 s of CPU over 62 s | On 1 core it passed too, with latencies of up to 33 s beside a timeout of 35 s. They fell to 0.5 s by the last round. |
+
+The shortage is the cause: each test is an open loop that needs 2 or more cores, the two failures recur once it has fewer, and none showed a wrong result or a loss. No promise covers throughput without CPU time. The tests are unchanged.
+
+One observation is not explained by the shortage alone. With over 20,000 PUTs in flight, the storage client's CPU time per request rose from 0.17 to 1.1 ms, so the one core completed far fewer than its capacity. That was not profiled.

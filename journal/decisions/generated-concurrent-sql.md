@@ -68,7 +68,7 @@ but virtual time stood still, and the deterministic build neither collects nor p
 |---|---|---|
 | `LOCK TABLE` | Generated since `5aa27462` | |
 | `skipped-rows` and `claim-scans`, because a lock could outlive its transaction's reply | Checked; [such a lock changes no result](../bugs/locks/lock-of-abandoned-attempt.md) any more | 240 seeds of `claims,queues`, each with all faults, passed with 461 claims that skipped rows |
-| The replay stopped at an unknown outcome | It assumes a commit, and replays again without it if a check fails | Those 240 seeds passed 3 such outcomes and stopped at 6; seeds 1 to 150 passed all 3. None needed the second replay. |
+| The replay stopped at an unknown outcome | It assumes a commit, and replays again without it if a check fails | Those 240 seeds passed 3 such outcomes and stopped at 6; seeds 1 to 450 stopped at 2, and needed one second replay. |
 | A session that never ended excused its seats | It fails `progress` | No seed had one |
 
 The replay still stops where the client has missed the rows of a claim or a sequence value, because it cannot repeat their writes.
