@@ -166,17 +166,53 @@ func TestAddColumnKeepsItsGateWhileOtherDatabaseClosesOne(t *testing.T) {
 	})
 }
 
+func TestChangesOfSchemasOfTwoDatabasesDoNotWait(t *testing.T) {
+	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
+		first, second := s.openDatabasePair()
+		sessions := []sqlSession{first, second}
+		first.requireRows("CREATE ROLE owner0; CREATE ROLE owner1")
+		for index, session := range sessions {
+			session.requireRows(fmt.Sprintf(`BEGIN; CREATE SCHEMA sales; GRANT USAGE ON SCHEMA sales TO owner0; DROP SCHEMA sales;
+				ALTER DEFAULT PRIVILEGES FOR ROLE owner%d GRANT SELECT ON TABLES TO PUBLIC`, index))
+		}
+		for _, session := range sessions {
+			session.requireRows("COMMIT")
+		}
+	})
+}
+
+func TestMigrationsOfTwoDatabasesCreateRolesWithoutDeadlock(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		const grant = `CREATE ROLE %[1]s_reader; GRANT %[1]s_reader TO clerk; COMMENT ON DATABASE %[1]s IS 'migrated';
+			REVOKE ALL ON DATABASE %[1]s FROM PUBLIC; GRANT CONNECT ON DATABASE %[1]s TO %[1]s_reader`
+		first, second := s.openDatabasePair()
+		first.requireRows("CREATE ROLE clerk; COMMIT; BEGIN; CREATE TABLE shows (id int)")
+		second.requireRows("RESET lock_timeout; BEGIN; CREATE TABLE shows (id int)")
+		first.requireRows(fmt.Sprintf(grant, "spate"))
+		waiter := second.startScript(fmt.Sprintf(grant, "other") + "; COMMIT")
+		waiter.requireBlocked(t)
+		first.requireRows("COMMIT")
+		require.NoError(t, waiter.wait(t))
+		require.Equal(t, "[2]", first.requireRows("SELECT count(*) FROM pg_auth_members WHERE member = 'clerk'::regrole"))
+
+		second.requireRows("BEGIN; CREATE TABLE seats (id int)")
+		first.requireSQLState("55P03", "REVOKE CREATE ON DATABASE other FROM clerk")
+		second.requireRows("ALTER DEFAULT PRIVILEGES FOR ROLE clerk GRANT SELECT ON TABLES TO PUBLIC")
+		first.requireSQLState("55P03", "CREATE ROLE agent ROLE clerk")
+	})
+}
+
 // See journal/bugs/sequences/setval-waits-for-other-database.md.
 func TestKnownBugRoleChangeWaitsForSchemaChangeOfOtherDatabase(t *testing.T) {
 	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
 		first, second := s.openDatabasePair()
-		first.requireRows("BEGIN; CREATE TABLE seats (id int)")
-		second.requireSQLState("55P03", "CREATE ROLE clerk")
+		first.requireRows("CREATE ROLE clerk; CREATE ROLE guest; COMMIT; BEGIN; CREATE TABLE seats (id int)")
+		second.requireSQLState("55P03", "ALTER ROLE clerk LOGIN")
 		first.requireRows("RESET lock_timeout")
 		second.requireRows("RESET lock_timeout; BEGIN; CREATE TABLE seats (id int)")
-		waiter := first.startScript("CREATE ROLE clerk")
+		waiter := first.startScript("ALTER ROLE clerk LOGIN")
 		waiter.requireBlocked(t)
-		second.requireSQLState("40001", "CREATE ROLE guest")
+		second.requireSQLState("40001", "ALTER ROLE guest LOGIN")
 		second.requireRows("ROLLBACK")
 		require.NoError(t, waiter.wait(t))
 	})

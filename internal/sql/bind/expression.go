@@ -23,7 +23,6 @@ func (s *scope) bind(node *ast.Node) *tree.Expression {
 	e := s.bindNode(node)
 	if s.Bindings != nil {
 		s.Bindings.ValueTypes[node], e = e.ValueType, s.recordSyntax(node, e)
-		s.Bindings.HasCollationMismatch = s.Bindings.HasCollationMismatch || e.Kind != tree.RowKind && tree.HasDifferentCollateClauses(e.Arguments)
 	}
 	for _, key := range s.level.groupValues {
 		if s.features&allowsAggregates != 0 && e.IsEqual(key.Value) {
@@ -319,14 +318,10 @@ func (b *Binder) requireOrdered(e *tree.Expression, operation string) *tree.Expr
 	if !e.ValueType.IsOrdered() {
 		panic(failure.New(sqlerr.UndefinedFunction, "could not identify an %s operator for type %s", operation, e.ValueType.GetSQLName()))
 	}
-	b.recordKeyCollation(e.ValueType)
-	return e
-}
-
-func (b *Binder) recordKeyCollation(key *types.Type) {
-	if b.Bindings != nil && key.Collation.IsConflicting() {
+	if b.Bindings != nil && e.ValueType.Collation.IsConflicting() {
 		b.Bindings.HasCollationMismatch = true
 	}
+	return e
 }
 
 func (s *scope) bindCollation(clause *ast.CollateClause) *tree.Expression {

@@ -86,7 +86,7 @@ func (n *Namespace) listSearchedNames(schema, name string, found catalog.Object)
 			names = append(names, n.Catalog.GetNameObjectID(searched, name, isFunction || found == nil))
 		}
 		if schema == "" && !slices.Contains(n.Path, searched) && n.hasObject(searched, name) {
-			names = append(names, catalog.SchemaAccessObjectID)
+			names = append(names, n.Catalog.GetSchemaAccessObjectID(), catalog.RoleAccessObjectID)
 		}
 	}
 	return names

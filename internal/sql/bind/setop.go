@@ -28,8 +28,7 @@ func (s *scope) bindSetColumns(q *tree.Query, statement *ast.SelectStmt, left, r
 		values, common := s.coerceToCommonType(name, []*tree.Expression{left.Columns[index].Value, right.Columns[index].Value})
 		fields[index] = types.Field{Name: left.Columns[index].Name, Type: common}
 		if !statement.All || statement.Op != ast.SetOperation_SETOP_UNION {
-			s.requireOrdered(values[0], "equality")
-			s.recordKeyCollation(common)
+			s.requireOrdered(values[0].WithType(common), "equality")
 		}
 	}
 	q.Columns, _ = s.newSlotColumns(fields)

@@ -69,7 +69,7 @@ type Bindings struct {
 	// CitextOperators has an entry for each pair of values that the operator at a location compares, and for the argument of
 	// min and max. It is true if the extension citext defines that overload.
 	CitextOperators map[int32][]bool
-	// HasCollationMismatch is set if an operation has different COLLATE clauses, or a key of a sort or a grouping has no single collation.
+	// HasCollationMismatch is set if a key of a sort or a grouping has no single collation.
 	HasCollationMismatch bool
 	// FormatsInterval is set if an index expression or a generated column converts an interval to text. Releases up to 0.5.0 accepted
 	// that, and used the IntervalStyle of each writer.

@@ -14,9 +14,12 @@ const (
 	nameObjectCount   = 1 << 29
 )
 
-// SchemaAccessObjectID is an object without data that each change of a schema or a role writes. A lookup uses it if it has skipped
-// an object for lack of USAGE on its schema.
-const SchemaAccessObjectID kv.ObjectID = firstNameObjectID - 1
+// RoleAccessObjectID is the equivalent of GetSchemaAccessObjectID for the changes that concern all databases, such as those of roles.
+const RoleAccessObjectID kv.ObjectID = firstNameObjectID - 1
+
+// GetSchemaAccessObjectID returns an object without data that each change of a schema of the database writes. A lookup uses it if it has
+// skipped an object for lack of USAGE on its schema.
+func (c *Catalog) GetSchemaAccessObjectID() kv.ObjectID { return c.GetNameObjectID("", "", false) }
 
 // GetNameObjectID returns an object without data that a change writes if it gives name in schema to an object, or takes it away.
 // Neither needs to exist.

@@ -181,12 +181,14 @@ func (c *change) writeUnchecked(object catalog.Object, data []byte, isAdditive b
 		c.hasPermanentChange, c.hasReplacement = true, c.hasReplacement || !isAdditive
 		switch before.GetObject(header.OID).(type) {
 		case *catalog.Role, *catalog.Schema:
-			c.changedNames = []kv.ObjectID{catalog.SchemaAccessObjectID}
+			if c.changedNames = []kv.ObjectID{c.schema.GetSchemaAccessObjectID()}; c.scope >= sharedObjectScope {
+				c.changedNames = []kv.ObjectID{catalog.RoleAccessObjectID}
+			}
 		}
 	}
 	switch object.(type) {
 	case *catalog.Role, *catalog.Database:
-		c.hasSharedChange = c.scope == clusterScope // Default privileges belong to one database.
+		c.hasSharedChange = c.scope >= sharedObjectScope // Default privileges belong to one database.
 	}
 	return nil
 }
@@ -200,6 +202,9 @@ func (c *change) writeEntry(id kv.ObjectID, data []byte, isAdditive bool) error 
 
 // updateObject stores the object with oid after modify has changed a copy. It does nothing if the object is gone.
 func updateObject[T catalog.Object](c *change, oid types.OID, modify func(object T) error) error {
+	if err := c.lockSharedObject(c.schema.GetObject(oid)); err != nil {
+		return err
+	}
 	current, exists := c.schema.GetObject(oid).(T)
 	if !exists {
 		return nil

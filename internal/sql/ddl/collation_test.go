@@ -58,3 +58,9 @@ func TestDumpWarnsOfOldDefinitionThatRestoreRefuses(t *testing.T) {
 		"a dump cannot restore index public.labels: its expression is not immutable",
 	}, session.notices)
 }
+
+// PostgreSQL gives 42P21. See journal/bugs/dump/valid-collations-refused-in-view.md.
+func TestKnownBugDifferentCollateClausesAreAccepted(t *testing.T) {
+	session := newTestSession(t, "CREATE TABLE codes (a text, b text)")
+	assert.Equal(t, []string{"CREATE VIEW"}, session.run(`CREATE VIEW compared AS SELECT a COLLATE "C" < b COLLATE "POSIX" FROM codes`, ""))
+}

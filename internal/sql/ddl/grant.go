@@ -177,12 +177,6 @@ func (c *change) alterDefaultPrivileges(statement *ast.AlterDefaultPrivilegesStm
 		if !c.access.Inherits(creator.OID) {
 			return newDenial("permission denied to change default privileges")
 		}
-		// The role also stores the default privileges of other databases.
-		if err := c.host.GetTransaction().LockDatabaseCatalog(c.host.GetContext(), creator.GetObjectID()); err != nil {
-			return err
-		} else if c.schema, err = c.host.LoadCatalog(); err != nil {
-			return err
-		}
 		return updateObject(c, creator.OID, func(creator *catalog.Role) error {
 			for _, schema := range schemas {
 				grants, err := p.applyToGrants(c.getDefaultGrants(creator, schema, p.kind), p.kind)

@@ -20,7 +20,7 @@ func (c *change) checkAdmin(group *catalog.Role) error {
 }
 
 func (c *change) grantRoles(statement *ast.GrantRoleStmt) error {
-	c.isAdditive = statement.IsGrant && len(statement.Opt) == 0
+	c.isAdditive = isAdditiveGrant(statement)
 	if statement.Grantor != nil {
 		if !c.access.IsSuperuser() {
 			return sqlerr.NewUnsupported("GRANTED BY for a role that is not a superuser")

@@ -288,14 +288,6 @@ func DeriveCollation(arguments ...*Expression) (collation types.Collation) {
 	return collation
 }
 
-// HasDifferentCollateClauses reports whether two of arguments have different explicit collations.
-func HasDifferentCollateClauses(arguments []*Expression) bool {
-	derived := DeriveCollation(arguments...)
-	return slices.ContainsFunc(arguments, func(argument *Expression) bool {
-		return argument.ValueType.Collation&types.ExplicitCollation != 0 && argument.ValueType.Collation != derived
-	})
-}
-
 // InheritCollation returns the type of a result that is computed from arguments.
 func InheritCollation(result *types.Type, arguments ...*Expression) *types.Type {
 	if collation := DeriveCollation(arguments...); collation != types.DefaultCollation {

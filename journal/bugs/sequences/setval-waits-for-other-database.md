@@ -40,8 +40,7 @@ transaction. A range of IDs per database had been dropped on paper, since stream
 
 **Cost.** One more commit for each block. OIDs have gaps between databases.
 
-**Open** (`sim.TestKnownBugRoleChangeWaitsForSchemaChangeOfOtherDatabase`). Two transactions of different databases that each change the schema, and then a role or a database, deadlock, and one gets 40001; before, the second
-waited at its first change. While a change of a role or a database waits for an open schema change, new ones queue behind it, as before.
+**Open.** Most changes of a role or a database wait for the open schema changes of all databases, and new ones queue behind them, as before. Two of them in such transactions [deadlock](../locks/role-changes-after-schema-changes-deadlock.md).
 
 **Test.** `sim.TestSetvalDoesNotWaitForOtherDatabase`, `sim.TestSchemaChangeAfterSetvalSeesAllocationsOfOtherDatabase` and `sim.TestSetvalExcludesSchemaChangesOfItsDatabase`;
 `sim.TestSchemaChangesOfTwoDatabasesRunConcurrently` and the other tests of its file.
