@@ -202,6 +202,21 @@ func TestMigrationsOfTwoDatabasesCreateRolesWithoutDeadlock(t *testing.T) {
 	})
 }
 
+func TestRoleOfOtherMigrationConflictsOnlyWithReadsThatItChanges(t *testing.T) {
+	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
+		first, second := s.openDatabasePair()
+		for index, test := range []struct{ read, expectedState string }{
+			{"SELECT count(*) FROM pg_class", ""}, {"SELECT count(*) FROM pg_roles", "40001"},
+			{"SAVEPOINT s; CREATE TABLE undone (); SELECT count(*) FROM pg_class, pg_roles; ROLLBACK TO s", "40001"},
+		} {
+			first.requireRows("BEGIN")
+			first.requireRows(fmt.Sprintf("CREATE TABLE seats%d (); %s; DROP TABLE seats%[1]d", index, test.read))
+			second.requireRows(fmt.Sprintf("BEGIN; CREATE TABLE seats%d (); CREATE ROLE clerk%[1]d; COMMIT", index))
+			first.requireSQLState(test.expectedState, "COMMIT")
+		}
+	})
+}
+
 // See journal/bugs/sequences/setval-waits-for-other-database.md.
 func TestKnownBugRoleChangeWaitsForSchemaChangeOfOtherDatabase(t *testing.T) {
 	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {

@@ -20,6 +20,8 @@ type UsedObjects struct {
 	// IsResult is set by UseCatalogResult, and so is IsUnchanged unless the transaction keeps no further check.
 	IsResult    bool
 	IsUnchanged func(context.Context, *kv.Catalog) bool
+	// ChangeCount is the number of Use.Changes that a result with IsUnchanged has seen, or -1 if some of them are undone.
+	ChangeCount int
 }
 
 // Use is a transaction's view of the catalog.
@@ -51,6 +53,8 @@ type Use struct {
 	changed   *kv.Catalog
 	// lastIndexes maps an entry to the index of its last change, unless a rollback has removed a later one.
 	lastIndexes map[uint64]int
+	// The first seenCount changes belong to a result, so no later one replaces them.
+	seenCount int
 }
 
 // RollBackTo undoes the changes made since savepoint, and with discardsUse also the dependencies. It returns the size of the changes.
@@ -62,7 +66,12 @@ func (u *Use) RollBackTo(savepoint uint32, discardsUse bool) (byteCount int64) {
 		}
 		u.Changes = slices.Delete(u.Changes, count, len(u.Changes))
 		u.positions = u.positions[:count]
-		u.changed = nil
+		u.changed, u.seenCount = nil, min(u.seenCount, count)
+		for index := range u.Used {
+			if u.Used[index].ChangeCount > count {
+				u.Used[index].ChangeCount = -1
+			}
+		}
 	}
 	for discardsUse && len(u.Used) > 0 && u.Used[len(u.Used)-1].Position >= savepoint {
 		u.Used = u.Used[:len(u.Used)-1]
@@ -113,8 +122,7 @@ func (u *Use) GetCatalog() *kv.Catalog {
 		return u.Committed
 	}
 	if u.changed == nil {
-		u.changed = applyCatalogChanges(u.Committed, u.Changes)
-		u.changed.Uncommitted = true
+		u.changed = u.ApplyFirstChanges(u.Committed, len(u.Changes))
 	}
 	return u.changed
 }
@@ -122,15 +130,10 @@ func (u *Use) GetCatalog() *kv.Catalog {
 // GetCatalogBefore is kv.Txn.GetCatalogBefore.
 func (u *Use) GetCatalogBefore(savepoint kv.Savepoint) *kv.Catalog {
 	count, _ := slices.BinarySearch(u.positions, uint32(savepoint))
-	switch count {
-	case len(u.Changes):
+	if count == len(u.Changes) {
 		return u.GetCatalog()
-	case 0:
-		return u.Committed
 	}
-	earlier := applyCatalogChanges(u.Committed, u.Changes[:count])
-	earlier.Uncommitted = true
-	return earlier
+	return u.ApplyFirstChanges(u.Committed, count)
 }
 
 // AddObjects records a dependency on objects at the savepoint position. It retains objects.
@@ -147,7 +150,23 @@ func (u *Use) AddObjects(objects []kv.ObjectID, position uint32, isResult bool) 
 	if len(u.Used) == len(u.usedBuffer) {
 		u.Used = slices.Grow(u.Used, 7)
 	}
-	u.Used = append(u.Used, UsedObjects{objects, position, u.Stamp, isResult, nil})
+	u.Used = append(u.Used, UsedObjects{objects, position, u.Stamp, isResult, nil, 0})
+}
+
+// AddResult records a dependency that isUnchanged can check against a later catalog. It retains objects.
+func (u *Use) AddResult(objects []kv.ObjectID, position uint32, isUnchanged func(context.Context, *kv.Catalog) bool) {
+	u.ResultCount, u.seenCount = u.ResultCount+1, len(u.Changes)
+	u.Used = append(u.Used, UsedObjects{objects, position, u.Stamp, true, isUnchanged, u.seenCount})
+}
+
+// ApplyFirstChanges returns committed with the first count changes of the transaction.
+func (u *Use) ApplyFirstChanges(committed *kv.Catalog, count int) *kv.Catalog {
+	if count == 0 {
+		return committed
+	}
+	changed := applyCatalogChanges(committed, u.Changes[:count])
+	changed.Uncommitted = true
+	return changed
 }
 
 // CompleteStatements is kv.Txn.CompleteStatements.
@@ -200,7 +219,7 @@ func mergeChanges(earlier, later *wire.CatalogChange) *wire.CatalogChange {
 // findSuperseded returns the index of the last change of entry, if no savepoint in use lies between that and position.
 func (u *Use) findSuperseded(entry uint64, position uint32) (index int, exists bool) {
 	index, exists = u.lastIndexes[entry]
-	return index, exists && u.positions[index] >= position
+	return index, exists && index >= u.seenCount && u.positions[index] >= position
 }
 
 // GetGrowth returns the bytes by which AddChange would grow the changes. It can be negative.

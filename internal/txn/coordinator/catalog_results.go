@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"spate/internal/kv"
-	"spate/internal/txn/catalog"
 )
 
 // maxCatalogResultCount bounds the checks that a transaction keeps. Further results depend on their objects as a whole.
@@ -18,8 +17,7 @@ func (t *Txn) UseCatalogResult(objects []kv.ObjectID, isUnchanged func(context.C
 		t.catalog.AddObjects(objects, t.position, true)
 		return
 	}
-	use.ResultCount++
-	use.Used = append(use.Used, catalog.UsedObjects{IDs: objects, Position: t.position, Stamp: use.Stamp, IsResult: true, IsUnchanged: isUnchanged})
+	use.AddResult(objects, t.position, isUnchanged)
 }
 
 // recheckCatalogResults exempts each result that the node's latest catalog gives too from the changes up to that catalog.
@@ -33,8 +31,13 @@ func (t *Txn) recheckCatalogResults(ctx context.Context) {
 		return // Validation reports the change.
 	}
 	latest.Rollback()
-	for index := range use.Used {
-		if used := &use.Used[index]; used.IsUnchanged != nil && used.IsUnchanged(ctx, latest.catalog.Committed) {
+	// Another database can commit a change while t has its own.
+	version, changeCount := latest.catalog.Committed, 0
+	for _, used := range t.local.ListOutdatedResults() {
+		if used.ChangeCount != changeCount {
+			version, changeCount = use.ApplyFirstChanges(latest.catalog.Committed, used.ChangeCount), used.ChangeCount
+		}
+		if used.IsUnchanged(ctx, version) {
 			used.Stamp = latest.catalog.Stamp
 		}
 	}

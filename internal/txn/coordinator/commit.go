@@ -205,14 +205,17 @@ func (t *Txn) Commit(ctx context.Context, requestRecord kv.RequestRecord) error 
 	} else if t.hasLostReads {
 		return wire.ErrNodeLost
 	}
-	if err := t.validateCatalogResults(ctx); err != nil {
-		return err
-	}
 	openGates, err := t.excludeHolders(ctx)
 	if err != nil {
 		return err
 	}
 	defer openGates()
+	if err := t.acquireJoinLock(ctx); err != nil {
+		return err
+	}
+	if err := t.validateCatalogResults(ctx); err != nil {
+		return err
+	}
 	if err := t.announceCatalogChanges(ctx); err != nil {
 		return err
 	}

@@ -126,6 +126,19 @@ func (e *Engine) ApplyCatalogOutcome(outcome *wire.Outcome) {
 	})
 }
 
+// ListOutdatedResults returns the results of UseCatalogResult that can be checked again, and whose objects have changed.
+func (l *Local) ListOutdatedResults() (results []*catalog.UsedObjects) {
+	l.engine.runLocked(func() {
+		for index, used := range l.catalog.Used {
+			isChanged := func(id kv.ObjectID) bool { return l.engine.catalog.HasChangedSince(id, used.Stamp) }
+			if used.IsUnchanged != nil && used.ChangeCount >= 0 && slices.ContainsFunc(used.IDs, isChanged) {
+				results = append(results, &l.catalog.Used[index])
+			}
+		}
+	})
+	return results
+}
+
 // ValidateCatalogResults fails if the node has applied a change of a result of UseCatalogResult. Later validation covers additive changes too.
 func (l *Local) ValidateCatalogResults() (err error) {
 	use := l.catalog
