@@ -4,6 +4,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 
 ## backup-and-replication
 
+- fixed: [After an abandoned restore, the partitions of dropped tables were never merged](backup-and-replication/abandoned-restore-keeps-partitions-of-dropped-tables.md)
 - fixed: [ADD COLUMN beside a rewrite ended a stream without truncate](backup-and-replication/added-column-beside-rewrite-ends-stream.md)
 - fixed: [A backup could be written to the cluster's own prefix](backup-and-replication/backup-accepts-cluster-prefix.md)
 - fixed: [A backup was accepted at the URL of another cluster](backup-and-replication/backup-accepts-prefix-of-other-cluster.md)
@@ -20,6 +21,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [The manual's cut-over left a restarted sequence at its start](backup-and-replication/cut-over-skips-restarted-sequence.md)
 - fixed: [DROP SUBSCRIPTION in a restored dump dropped the slot of its original](backup-and-replication/drop-subscription-destroys-slot-of-other-subscriber.md)
 - fixed: [A dropped slot kept streaming on a MinIO with one drive](backup-and-replication/dropped-slot-keeps-streaming-on-single-drive-minio.md)
+- **partly fixed**: [An exchange of keys sent a delete that the publication excluded](backup-and-replication/exchange-sends-unpublished-delete.md)
 - fixed: [pg_export_snapshot moved the snapshot of its transaction](backup-and-replication/export-snapshot-moves-snapshot-of-open-cursor.md)
 - fixed: [A branch started after a failed deletion, and its parent deleted it while it ran](backup-and-replication/failed-branch-delete-leaves-startable-branch.md)
 - **open**: [The first of two rewrites stops a subscriber that has made both](backup-and-replication/first-of-two-rewrites-sends-old-type.md)
@@ -45,6 +47,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A rewrite ended a stream whose publication lacked truncate](backup-and-replication/rewrite-ends-stream-without-truncate.md)
 - fixed: [A restore of rows named a healthy file of the source as corrupt](backup-and-replication/row-restore-names-wrong-corrupt-object.md)
 - fixed: [A restore of rows replayed the source's notifications](backup-and-replication/row-restore-replays-and-drops-notifications.md)
+- fixed: [A restore of rows from 0.5.0 skipped the upgrade of a table with an unfinished index](backup-and-replication/row-restore-skips-catalog-upgrade.md)
 - fixed: [Two overlapping commands deleted a running branch](backup-and-replication/second-branch-delete-removes-running-branch.md)
 - fixed: [A stream fell behind a node that wrote large slots to slow storage](backup-and-replication/stream-falls-behind-large-slots.md)
 - fixed: [A consumer without the primary key missed the changes before DROP COLUMN](backup-and-replication/stream-loses-changes-before-drop-column-with-full-identity.md)
@@ -59,22 +62,29 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A stream remembered every index that had ever existed](backup-and-replication/stream-remembers-dropped-indexes.md)
 - fixed: [Requests for a reply filled the memory of a proxy](backup-and-replication/stream-reply-requests-exceed-proxy-memory.md)
 - fixed: [The stream applied the final publications to all writes of a transaction](backup-and-replication/stream-sends-changes-made-outside-the-publication.md)
+- fixed: [A write before RENAME VALUE was sent with the later label](backup-and-replication/stream-sends-enum-label-of-commit.md)
+- fixed: [The rows of a table that replaced another were sent as inserts into that](backup-and-replication/stream-sends-new-table-under-final-name.md)
+- fixed: [Unrelated updates under an expression or a partial unique index were sent as deletes and inserts](backup-and-replication/stream-sends-unrelated-updates-as-deletes.md)
 - fixed: [The first record of earlier writes misrouted later ones](backup-and-replication/stream-sends-write-after-rename-under-old-name.md)
 - fixed: [A stream truncated the other table after an exchange of names](backup-and-replication/stream-truncates-other-table-after-name-swap.md)
 - fixed: [A publication without deletes duplicated a row whose key changed](backup-and-replication/stream-without-deletes-duplicates-row-with-new-key.md)
 - **partly fixed**: [A publication without deletes sent updates in an order that violated a unique index](backup-and-replication/stream-without-deletes-misorders-unique-updates.md)
 - fixed: [A subscription cleared its error while the publisher decoded the failing transaction](backup-and-replication/subscription-clears-error-during-slow-retry.md)
+- fixed: [A subscription could commit a part of a transaction](backup-and-replication/subscription-commits-part-of-transaction.md)
 - fixed: [A subscription copied a partition that is published through its root](backup-and-replication/subscription-copies-partition-published-through-root.md)
 - fixed: [A subscription copied a rewritten table as empty](backup-and-replication/subscription-copies-rewritten-table-as-empty.md)
 - fixed: [A subscription changed another row if the key had a generated column](backup-and-replication/subscription-generated-key.md)
 - fixed: [Stored code in a subscription had no database name](backup-and-replication/subscription-has-no-database-name.md)
 - fixed: [A subscription refused its own slot after an early keepalive](backup-and-replication/subscription-rejects-own-slot-after-early-keepalive.md)
 - fixed: [A large change of a table without a key stopped a subscription](backup-and-replication/subscription-stops-at-large-delete-without-key.md)
+- fixed: [A subscription stopped at each change of a row that it had never received](backup-and-replication/subscription-stops-at-row-that-it-never-received.md)
 - fixed: [A default that created a temporary table panicked in a subscription](backup-and-replication/subscription-temporary-table-panics.md)
 - fixed: [A subscription exhausted one node after another](backup-and-replication/subscription-update-of-wide-rows-kills-nodes.md)
 - fixed: [A subscription kept writing after its owner had lost its privileges](backup-and-replication/subscription-writes-after-owner-loses-privileges.md)
-- **open**: [Suspicions about streams, backups and storage](backup-and-replication/suspicions-about-streams-backups-and-storage.md)
+- fixed: [Suspicions about streams, backups and storage](backup-and-replication/suspicions-about-streams-backups-and-storage.md)
+- fixed: [Temporary tables kept a subscription's copy from finishing](backup-and-replication/temporary-tables-block-initial-copy.md)
 - fixed: [A transaction that was prepared at a crash fails the branch that replaces a lost checkpoint](backup-and-replication/undecided-notify-fails-rescue-branch.md)
+- fixed: [The manual's way to undo a DELETE failed for a table with a generated column](backup-and-replication/undo-guide-fails-on-generated-column.md)
 - fixed: [A write of no row made the stream send a dropped column](backup-and-replication/write-of-no-row-sends-dropped-column.md)
 
 ## cluster
@@ -103,33 +113,35 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A node that was saturated by queries of 25 ms shed no load](cluster/long-statements-never-relieve-node.md)
 - **partly fixed**: [A long transaction never committed, because its CPU time caused moves](cluster/long-transaction-aborted-by-moves-that-it-causes.md)
 - **partly fixed**: [A node with lossy links to its peers got healthy nodes sealed](cluster/lossy-peer-links-seal-healthy-node.md)
-- **partly fixed**: [A proxy with a lossy network got healthy nodes sealed](cluster/lossy-proxy-seals-healthy-nodes.md)
+- fixed: [A proxy with a lossy network got healthy nodes sealed](cluster/lossy-proxy-seals-healthy-nodes.md)
 - **partly fixed**: [A node whose path to storage loses packets was never replaced](cluster/lossy-storage-link-never-replaced.md)
 - fixed: [A move did not wait for some interactive transactions](cluster/move-does-not-wait-for-some-transactions.md)
 - fixed: [A new term seals a healthy node after a storage outage](cluster/new-term-seals-node-after-storage-outage.md)
+- fixed: [After a reset of one end of a connection, an aborted transaction kept its locks for 15 s](cluster/one-sided-reset-keeps-row-locks.md)
 - fixed: [A node that received nothing from storage kept its partitions for 10 s](cluster/one-way-storage-cut-stalls-node-10-seconds.md)
 - fixed: [An open schema change kept new nodes from serving](cluster/open-schema-change-blocks-joining-nodes.md)
-- **open**: [An overload of 40 ms queries waits for 10 s instead of being refused](cluster/overload-of-long-statements-waits-10-seconds.md)
+- fixed: [An overload of 40 ms queries waits for 10 s instead of being refused](cluster/overload-of-long-statements-waits-10-seconds.md)
 - fixed: [The deadline of a first request aborted a later statement](cluster/owner-deadline-outlives-request.md)
 - fixed: [Partitions moved to a node that no proxy reached](cluster/partitions-move-to-node-without-proxy-path.md)
 - fixed: [`spate scale N` overrode a scheduled minimum without saying so](cluster/pinned-count-overrides-period-silently.md)
 - fixed: [An outage of the provisioner counted as the start time of a node](cluster/provisioner-outage-counts-as-start-time.md)
 - fixed: [A cut from a proxy that had just been interrupted lasted over 3 s](cluster/proxy-cut-after-brief-loss-exceeds-3-seconds.md)
 - **partly fixed**: [A proxy without storage missed a takeover](cluster/proxy-without-storage-misses-takeover.md)
-- **open**: [A READ ONLY transaction with only quick statements does not survive its node](cluster/quick-reader-is-lost-with-its-node.md)
+- fixed: [A READ ONLY transaction with only quick statements did not survive its node](cluster/quick-reader-is-lost-with-its-node.md)
 - **partly fixed**: [A rolling restart fails READ ONLY transactions](cluster/read-only-fails-in-rolling-restart.md)
 - fixed: [A move failed a READ ONLY transaction with an advisory lock](cluster/read-only-with-advisory-lock-fails-by-move.md)
 - fixed: [Every replacement started on the faulty machine](cluster/replacements-restart-on-faulty-machine.md)
-- **partly fixed**: [Reports got the short requests of their partition refused](cluster/reports-get-short-requests-refused.md)
+- fixed: [Reports got the short requests of their partition refused](cluster/reports-get-short-requests-refused.md)
 - fixed: [Reports on one partition got the queries of other partitions refused](cluster/reports-starve-queries-of-other-partition.md)
 - fixed: [Resets at the controller sealed every node](cluster/resetting-firewall-seals-healthy-nodes.md)
 - fixed: [A restart with 8,192 partitions failed transactions of one request](cluster/restart-with-many-partitions-fails-single-requests.md)
+- **open**: [Under a lasting overload, retries take ten times as long as the mean](cluster/retries-are-late-under-lasting-overload.md)
 - **open**: [Clients that retry on a held connection fill their pool while a node cannot be replaced](cluster/retries-on-held-connections-fill-pool.md)
 - fixed: [Retries on held connections kept their priority beyond 8 s](cluster/retries-starve-first-attempts.md)
 - fixed: [A rolling restart failed a request that was older than 400 ms](cluster/rolling-restart-fails-slow-single-request.md)
 - fixed: [A scale-in kept only the zone whose agent was down](cluster/scale-in-keeps-only-zone-of-stopped-agent.md)
-- **partly fixed**: [Scheduled nodes were late after a controller change](cluster/scheduled-nodes-late-after-controller-change.md)
-- **open**: [Most nodes cut off at once are sealed after up to 3 s](cluster/seal-of-most-nodes-takes-3-s.md)
+- fixed: [Scheduled nodes were late after a controller change](cluster/scheduled-nodes-late-after-controller-change.md)
+- fixed: [Most nodes cut off at once were sealed after up to 3 s](cluster/seal-of-most-nodes-takes-3-s.md)
 - fixed: [A seal outlasted overlapping faults](cluster/seal-outlasts-overlapping-faults.md)
 - fixed: [One client that gave up delayed the retries of a closed loop](cluster/shedding-starves-retries-on-held-connections.md)
 - fixed: [A cluster whose nodes took over a minute to start never got one](cluster/slow-node-start-never-completes.md)
@@ -191,7 +203,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A view with (t).* followed later columns, and its dump did not restore](dump/dump-of-expanded-row-is-ambiguous.md)
 - fixed: [The dump of a grouped view with (x).name and column aliases did not restore](dump/dump-of-grouped-aliased-row-view-not-restorable.md)
 - fixed: [The dump of a view with ambiguous aliases does not restore](dump/dump-of-views-with-ambiguous-aliases.md)
-- **partly fixed**: [The dump of an old implicit enum conversion did not restore](dump/dump-old-enum-concatenation-not-restorable.md)
+- fixed: [The dump of an old implicit enum conversion did not restore](dump/dump-old-enum-concatenation-not-restorable.md)
 - fixed: [citext_pattern_ops was dumped without its schema](dump/dump-omits-schema-of-citext-operator-class.md)
 - fixed: [pg_dump failed with citext and a function in FROM](dump/dump-panics-with-citext-and-from-function.md)
 - fixed: [A dump truncated an interval constant to the fields of a column](dump/dump-truncates-interval-constant.md)
@@ -202,10 +214,11 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A whole row of a view in a dumped view lacked later columns](dump/dump-whole-row-of-view-lacks-added-column.md)
 - fixed: [Three accepted schemas were not restored from their dumps](dump/dumps-of-test-schemas-are-not-restored.md)
 - fixed: [A foreign key between different array types did not restore](dump/foreign-key-between-array-types-breaks-dump.md)
-- **partly fixed**: [A foreign key to an unlogged table did not restore](dump/foreign-key-to-unlogged-table-breaks-dump.md)
+- fixed: [A foreign key to an unlogged table did not restore](dump/foreign-key-to-unlogged-table-breaks-dump.md)
 - fixed: [PostgreSQL restored a call as a cast to a type of the same name](dump/later-type-turns-dumped-call-into-cast.md)
 - fixed: [PostgreSQL refused a printed BETWEEN on citext, and a printed grouped view](dump/printed-between-and-grouped-view-are-refused.md)
 - fixed: [A dump added an identity twice](dump/serial-changed-to-identity-breaks-dump.md)
+- **partly fixed**: [Views that PostgreSQL accepts got 42P21](dump/valid-collations-refused-in-view.md)
 
 ## locks
 
@@ -224,16 +237,16 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [Giving up a claimed entry released the protection of an earlier read](locks/claim-unlock-drops-read-lock.md)
 - **partly fixed**: [CREATE INDEX CONCURRENTLY held the catalog lock for as long as a load lasted](locks/concurrent-index-holds-catalog-lock-during-load.md)
 - fixed: [CREATE INDEX CONCURRENTLY ignored lock_timeout](locks/concurrent-index-ignores-lock-timeout.md)
-- **open**: [A conditional FOR UPDATE cursor fails after it has waited for an inserter](locks/conditional-cursor-fails-after-waiting-for-child-inserter.md)
-- **open**: [A conditional lock of keys on two nodes deadlocks with the inserter of a child](locks/conditional-key-list-deadlocks-across-nodes.md)
+- fixed: [A conditional FOR UPDATE cursor failed after it had waited for an inserter](locks/conditional-cursor-fails-after-waiting-for-child-inserter.md)
+- fixed: [A conditional lock of keys on two nodes deadlocked with the inserter of a child](locks/conditional-key-list-deadlocks-across-nodes.md)
 - fixed: [A conditional FOR UPDATE of a list of keys deadlocked with an inserter](locks/conditional-key-list-lock-deadlocks-with-child-inserter.md)
 - fixed: [A counter update waited for one on another column of its sum](locks/counter-update-waits-for-other-column-of-sum.md)
 - fixed: [A deadlock through a counter update was never detected](locks/counter-waiter-hides-deadlock.md)
 - fixed: [A cursor kept its locks on rows that its condition rejected](locks/cursor-keeps-locks-on-rejected-rows.md)
-- **partly fixed**: [A cursor locks ahead below a window function, and did below a second WITH query](locks/cursor-locks-ahead-below-window-or-second-cte.md)
+- fixed: [A cursor locked ahead below a window function, and below a second WITH query](locks/cursor-locks-ahead-below-window-or-second-cte.md)
 - fixed: [A cursor over a locking WITH query returned unlocked rows](locks/cursor-over-locking-cte-returns-unlocked-rows.md)
 - fixed: [A cursor over a join locked its first table ahead](locks/cursor-over-locking-join-locks-ahead.md)
-- **partly fixed**: [A cursor over a sorted list of keys locked ahead](locks/cursor-over-sorted-key-list-returns-unlocked-rows.md)
+- fixed: [A cursor over a sorted list of keys locked ahead](locks/cursor-over-sorted-key-list-returns-unlocked-rows.md)
 - fixed: [A cursor with a volatile output joined a WITH query one row at a time](locks/cursor-with-volatile-output-joins-row-by-row.md)
 - fixed: [Deadlock probes multiplied exponentially](locks/deadlock-probes-multiply-without-bound.md)
 - fixed: [The cause of an abort on another node was lost](locks/deadlock-reported-as-conflict.md)
@@ -254,12 +267,14 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [An idle holder of a shared advisory lock hid a deadlock](locks/idle-advisory-holder-hides-deadlock.md)
 - fixed: [Short holders of FOR KEY SHARE postponed lock_timeout behind an idle one](locks/idle-key-share-holder-escapes-lock-timeout.md)
 - fixed: [An idle holder of FOR KEY SHARE delayed the detection of a deadlock](locks/idle-key-share-holder-hides-deadlock.md)
+- **open**: [An update by a holder of FOR KEY SHARE deadlocks with a waiting change of the key](locks/key-change-deadlocks-with-updating-key-sharer.md)
+- fixed: [An UPDATE of a key starved behind inserts of children](locks/key-change-starves-behind-child-inserts.md)
 - fixed: [A FOR KEY SHARE cursor omitted rows](locks/key-share-cursor-omits-rows.md)
 - fixed: [A deadlock through `FOR KEY SHARE` is never detected](locks/key-share-deadlock-never-detected.md)
 - fixed: [FOR KEY SHARE did not protect the keys](locks/key-share-lock-does-not-protect-keys.md)
 - fixed: [A retried transaction with shared row locks starved](locks/key-share-of-updated-row-starves.md)
 - fixed: [FOR KEY SHARE ended a node during CREATE UNIQUE INDEX CONCURRENTLY](locks/key-share-panics-on-prepared-counter.md)
-- **partly fixed**: [One new row of a large upsert blocked FOR KEY SHARE on all its rows](locks/key-share-refused-beside-large-upsert.md)
+- fixed: [One new row of a large upsert blocked FOR KEY SHARE on all its rows](locks/key-share-refused-beside-large-upsert.md)
 - fixed: [FOR KEY SHARE of a retry skipped, or failed on, a row without a conflicting lock](locks/key-share-retry-skips-unlocked-row.md)
 - fixed: [Overlapping FOR KEY SHARE locks starve a deletion](locks/key-share-stream-starves-delete.md)
 - fixed: [A large `UPDATE` never commits beside foreign key checks](locks/large-write-starves-behind-foreign-key-checks.md)
@@ -275,9 +290,10 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A failed check of advisory locks restarted an open transaction from its start](locks/lock-verification-restarts-whole-transaction.md)
 - fixed: [A locking read waited a second for each row of one writer](locks/locking-reads-wait-per-row.md)
 - fixed: [FOR UPDATE evaluated outputs out of order](locks/locking-select-reorders-outputs.md)
-- **open**: [A locking subquery in RETURNING returns the deleted row](locks/locking-subquery-returns-deleted-row.md)
+- fixed: [A locking subquery in RETURNING returned the deleted row](locks/locking-subquery-returns-deleted-row.md)
 - fixed: [Locks outlived an acknowledged commit](locks/locks-outlive-acknowledged-commit.md)
 - fixed: [A long deadlock cycle was never detected](locks/long-deadlock-cycle-not-detected.md)
+- fixed: [A lost request left a session-level advisory lock that no session held](locks/lost-request-leaks-session-lock.md)
 - fixed: [An action of MERGE read the currval of the last source row](locks/merge-action-reads-last-value-of-source.md)
 - fixed: [MERGE evaluated later conditions before the RETURNING list of a row](locks/merge-evaluates-conditions-before-returning.md)
 - fixed: [MERGE took no lock before it changed a row](locks/merge-ignores-commit-of-earlier-lock-holder.md)
@@ -285,9 +301,10 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [Rejected rows stayed locked after an interrupted parallel round](locks/parallel-lock-round-keeps-rejected-rows.md)
 - fixed: [A plain SELECT waited without bound](locks/plain-read-hangs-behind-waiter-of-idle-transaction.md)
 - fixed: [Retried range readers starved an older writer](locks/range-readers-overtake-older-writer.md)
+- fixed: [A read copy made lock_timeout fail a write](locks/read-copy-counts-as-requested-lock.md)
 - fixed: [Deadlock victims that reconnect starve the oldest transaction](locks/reconnecting-victims-starve-oldest-transaction.md)
 - **open**: [An insert that must wait for its parent's holder can abort that holder](locks/refused-insert-aborts-holder-of-parent.md)
-- **open**: [A row that FOR SHARE rejects stays locked after FOR KEY SHARE](locks/rejected-row-keeps-upgraded-shared-lock.md)
+- fixed: [A row that FOR SHARE rejects stayed locked after FOR KEY SHARE](locks/rejected-row-keeps-upgraded-shared-lock.md)
 - fixed: [A rejected row of a shared locking query lost the lock of a subquery](locks/rejected-shared-row-loses-subquery-lock.md)
 - **open**: [Two DELETEs that reject their row deadlock after counter updates](locks/rejecting-delete-deadlocks-after-counter-updates.md)
 - fixed: [Locking one row again lifts the bound on absent keys](locks/relocked-row-lifts-bound-on-absent-locks.md)
@@ -295,10 +312,12 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - **partly fixed**: [A retry lock deadlocks the workers of a queue](locks/retry-lock-deadlocks-queue-worker.md)
 - fixed: [A plain scan of a retry waited for as long as another transaction was idle](locks/retry-read-waits-for-idle-transaction.md)
 - fixed: [A retry's scan waits for an idle transaction through a blocked reader](locks/retry-scan-waits-for-idle-transaction-through-blocked-reader.md)
+- **partly fixed**: [Migrations of two databases deadlocked when each created a role](locks/role-changes-after-schema-changes-deadlock.md)
 - fixed: [ROLLBACK TO releases an advisory lock that an older cursor took](locks/rollback-releases-advisory-lock-of-older-cursor.md)
 - fixed: [A holder of a counter's row hid a deadlock with a range reader](locks/row-holder-hides-deadlock-of-counter-update.md)
 - fixed: [Rolling back a large `UPDATE` releases earlier row locks](locks/savepoint-rollback-drops-earlier-row-lock.md)
 - fixed: [ROLLBACK TO kept the locks taken after the savepoint](locks/savepoint-rollback-keeps-locks.md)
+- fixed: [Changes of schemas in two databases still waited for each other](locks/schema-grants-of-two-databases-share-lock.md)
 - fixed: [A rejected row stayed locked after an earlier, weaker lock](locks/second-lock-request-keeps-lock-on-rejected-row.md)
 - fixed: [A SELECT waited 30 s for a paused node, and got 40003](locks/select-waits-30-seconds-then-40003.md)
 - fixed: [A deadlock through a session-level lock was missed in COPY and FETCH](locks/session-lock-deadlock-in-copy-or-fetch-not-detected.md)
@@ -316,6 +335,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [SKIP LOCKED permitted write skew on serial IDs from 65,536](locks/skip-locked-shard-probe-write-skew.md)
 - **partly fixed**: [A SKIP LOCKED scan that skipped nothing was not serializable](locks/skip-locked-write-skew.md)
 - fixed: [A slow reader blocked `pg_try_advisory_lock_shared`](locks/slow-reader-blocks-try-advisory-lock.md)
+- fixed: [A cursor over a sorted list of keys got 40001 after a change of a tested column](locks/sorted-key-cursor-fails-after-lock-wait.md)
 - fixed: [An update of an unfetched row failed a cursor over a sorted list of keys](locks/sorted-key-list-cursor-fails-after-update-of-unfetched-row.md)
 - fixed: [A rollback dropped a spilled catalog lock, and a committed table was overwritten](locks/spilled-catalog-lock-lost-at-rollback.md)
 - fixed: [Overlapping locking scans starved a large commit](locks/spilled-commit-starves-behind-scans.md)
@@ -330,6 +350,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [Two sessions ran statements under one advisory lock](locks/two-sessions-in-one-critical-section.md)
 - fixed: [An undecided delta blocks its counter while a younger holder is idle](locks/undecided-delta-blocks-counter-behind-younger-holder.md)
 - fixed: [An unused output of a FOR UPDATE subquery raised 22012](locks/unused-locked-output-is-evaluated.md)
+- fixed: [A locking subquery in the assignments of an upsert or MERGE returned a changed row](locks/upsert-locking-subquery-returns-changed-row.md)
 - fixed: [A waiting DELETE deadlocks with the update of a FOR KEY SHARE holder](locks/waiting-delete-deadlocks-key-share-holder.md)
 
 ## log-and-files
@@ -339,6 +360,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [The collector deleted live files after a log's last slot was lost](log-and-files/collector-deletes-live-files-after-lost-slot.md)
 - fixed: [Deleted wide rows stayed in storage](log-and-files/deleted-wide-rows-never-reclaimed.md)
 - fixed: [One empty entry of a log prevented the failover of its node](log-and-files/empty-log-entry-blocks-failover.md)
+- fixed: [The entries of a writer that resumed after its log was collected stayed for good](log-and-files/entries-of-resumed-writer-never-collected.md)
 - fixed: [An idle transaction retains old versions without a bound](log-and-files/idle-transaction-retains-unbounded-storage.md)
 - fixed: [Only the slots recorded how far a log had advanced](log-and-files/log-has-no-head-object.md)
 - fixed: [A storage pause ended a node whose open slot exceeded 256 MiB](log-and-files/log-slot-exceeds-object-limit.md)
@@ -350,6 +372,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A lost segment was reported under a name that it never had](log-and-files/lost-spare-segment-reported-under-unused-name.md)
 - fixed: [An old snapshot waited for storage once per row](log-and-files/old-snapshot-reads-history-row-by-row.md)
 - fixed: [One lost slot dropped every later commit](log-and-files/one-lost-slot-at-end-of-seal-round.md)
+- fixed: [One lost object stopped the recovery of a log that had a write during its seal](log-and-files/only-copy-of-slot-written-during-seal.md)
 - fixed: [A page evicts the filter that it was loaded with](log-and-files/page-evicts-filter-in-use.md)
 - fixed: [Recovery failed for good on a row with over 256 MiB of versions](log-and-files/recovery-file-exceeds-object-limit.md)
 - fixed: [Recovery held the whole replayed log in the controller's memory](log-and-files/recovery-holds-whole-log-in-memory.md)
@@ -365,7 +388,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A store that became full during a backup stayed full](object-storage/backup-pin-keeps-store-full.md)
 - fixed: [In a full store, deleting a branch destroyed it but kept its pins](object-storage/branch-delete-cannot-free-full-store.md)
 - fixed: [The files of a canceled load kept the store full for good](object-storage/canceled-load-keeps-store-full.md)
-- fixed: [CREATE INDEX CONCURRENTLY filled the store for good](object-storage/concurrent-index-keeps-store-full.md)
+- **partly fixed**: [CREATE INDEX CONCURRENTLY filled the store for good](object-storage/concurrent-index-keeps-store-full.md)
 - fixed: [CREATE INDEX CONCURRENTLY still filled a nearly full store](object-storage/concurrent-index-overshoots-space-guard.md)
 - fixed: [Under a write rate limit, log slots were not deleted](object-storage/deletes-starve-under-throttling.md)
 - fixed: [An expiry rule for large objects went unnoticed](object-storage/expiry-rule-with-size-filter-unnoticed.md)
@@ -377,7 +400,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A graceful restart of MinIO ended compute nodes](object-storage/minio-restart-exits-compute-nodes.md)
 - fixed: [One failing request was reported as an outage of storage](object-storage/one-failing-request-reported-as-outage.md)
 - fixed: [One full disk of a large store got healthy nodes sealed](object-storage/one-full-storage-disk-seals-healthy-nodes.md)
-- **open**: [Objects under `probe/` are never collected (open)](object-storage/probe-objects-never-collected.md)
+- fixed: [Objects under `probe/` were never collected](object-storage/probe-objects-never-collected.md)
 - fixed: [Logs stayed stalled after an outage that lost requests](object-storage/return-from-outage-waits-for-attempt-timeout.md)
 - fixed: [A slot that found no budget for a hedge stalled its log for a second](object-storage/slot-without-hedge-budget-waits-for-timeout.md)
 - fixed: [A slow leader handed over its shard, and the election never ended](object-storage/slow-and-dead-storage-nodes-elect-no-leader.md)
@@ -401,6 +424,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A client of a stopping proxy got a TLS decryption error](object-storage/tls-alert-follows-failed-write.md)
 - fixed: [One file that the store refused to delete stopped all collection](object-storage/undeletable-file-stops-all-collection.md)
 - **partly fixed**: [A process never used its other endpoints once its only verified one had died](object-storage/unverified-endpoints-never-used.md)
+- fixed: [An upload under one refused prefix slowed every commit of its node](object-storage/upload-under-refused-prefix-slows-log.md)
 - fixed: [A versioned bucket kept every version of the cluster state](object-storage/versioned-bucket-accumulates-cluster-state.md)
 - **partly fixed**: [Commits slowed without bound on a versioned MinIO bucket](object-storage/versioned-bucket-slows-commits-without-bound.md)
 
@@ -408,10 +432,11 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 
 - fixed: [Admin requests delayed the SQL of their proxy](operations/admin-connections-delay-sql.md)
 - fixed: [An adoption created a cluster among another cluster's objects](operations/adopt-accepts-prefix-inside-other-cluster.md)
-- fixed: [An adoption stopped a running cluster that had other credentials](operations/adopt-misses-cluster-with-other-credentials.md)
+- **partly fixed**: [An adoption stopped a running cluster that had other credentials](operations/adopt-misses-cluster-with-other-credentials.md)
 - fixed: [`--adopt` with the directory from before an upgrade took over a running cluster](operations/adopt-with-previous-generation-stops-running-cluster.md)
 - fixed: [`spate bench onsale` dropped an application's tables](operations/bench-onsale-drops-application-tables.md)
 - **partly fixed**: [The commit counters fell after a takeover](operations/commit-counters-fall-after-takeover.md)
+- fixed: [A compute node that got SIGTERM while it started exited with an error](operations/compute-node-fails-on-sigterm-during-start.md)
 - fixed: [A process with its own endpoint list accepted a copy while the store was unreachable](operations/copy-made-during-outage-replaces-store.md)
 - fixed: [A copy's proxy deletes the original's rows](operations/copy-reaches-original-cluster.md)
 - fixed: [The steps for copying a cluster failed on the same built-in store](operations/copy-steps-omit-store-key.md)
@@ -424,6 +449,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A wrongly quoted password appeared in the slow log](operations/double-quoted-password-not-redacted.md)
 - fixed: [`spate health` never said that storage was full](operations/health-does-not-name-full-store.md)
 - fixed: [`spate health` failed during a takeover](operations/health-fails-during-takeover.md)
+- fixed: [`spate health` said `ok` while nodes were short of CPU time](operations/health-is-ok-while-nodes-are-starved.md)
 - fixed: [`spate init` accepted endpoints of two stores](operations/init-accepts-one-endpoint-of-copy.md)
 - fixed: [`spate init` redirected a running cluster](operations/init-redirects-running-cluster.md)
 - fixed: [`spate init` redirected a running cluster to other servers](operations/init-with-other-endpoint-redirects-cluster.md)
@@ -508,7 +534,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A grouped column was rejected in the form (row).column](queries/grouped-field-of-whole-row-rejected.md)
 - fixed: [PL/pgSQL handlers caught other errors of RETURN than in PostgreSQL](queries/handler-catches-wrong-return-errors.md)
 - fixed: [An IN list kept the first value of current_setting](queries/in-list-keeps-first-value-of-setting.md)
-- **partly fixed**: [Two references to a WITH query saw different rows](queries/inlined-cte-yields-different-rows.md)
+- fixed: [Two references to a WITH query saw different rows](queries/inlined-cte-yields-different-rows.md)
 - fixed: [INSERT ... SELECT evaluated its list in the order of the table](queries/insert-select-evaluates-in-column-order.md)
 - fixed: [JOIN USING returned the converted side, with its modifier](queries/join-using-returns-value-of-other-side.md)
 - fixed: [Some keywords could not be names](queries/keyword-as-name.md)
@@ -560,6 +586,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A volatile WITH query ignored the outer LIMIT](queries/volatile-cte-ignores-outer-limit.md)
 - fixed: [A volatile FROM item ran again for each outer row](queries/volatile-from-item-rerun-per-outer-row.md)
 - fixed: [A volatile LATERAL subquery over a shared WITH query ran once](queries/volatile-lateral-over-shared-with-query-runs-once.md)
+- fixed: [A volatile operand of IN ran once for a list of columns](queries/volatile-operand-of-in-list-runs-once.md)
 - fixed: [A volatile output column ran for other rows than in PostgreSQL](queries/volatile-output-runs-for-other-rows.md)
 - fixed: [A volatile subquery ran only for the first row of an inlined WITH query](queries/volatile-subquery-over-with-query-runs-once.md)
 - **open**: [WHEN OTHERS hid a construct that Spate lacks](queries/when-others-hides-unimplemented-construct.md)
@@ -586,7 +613,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - **partly fixed**: [Cursors and sorts together exceeded the memory limit of a node](resource-limits/cursor-pool-exceeds-node-memory-limit.md)
 - fixed: [A large DELETE from a referenced table took seven times the node's memory](resource-limits/delete-of-referenced-rows-exceeds-memory.md)
 - fixed: [count(DISTINCT x) kept every input row](resource-limits/distinct-aggregate-keeps-every-row.md)
-- **partly fixed**: [Listing a chain of domains took quadratic time](resource-limits/domain-chain-takes-quadratic-time.md)
+- fixed: [Listing a chain of domains took quadratic time](resource-limits/domain-chain-takes-quadratic-time.md)
 - fixed: [A literal with 2,000 apostrophes gave 54001](resource-limits/doubled-quotes-count-as-nesting.md)
 - fixed: [Every dropped index stayed in the catalog and in memory](resource-limits/dropped-index-entries-grow-without-bound.md)
 - fixed: [Ruled out: earlier reports of crashes and memory](resource-limits/earlier-reports-of-crashes-and-memory.md)
@@ -612,6 +639,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [One slow parse blocks every long query string of a proxy](resource-limits/long-parse-blocks-other-sessions-at-proxy.md)
 - fixed: [A batch of one long statement closed the link to a node](resource-limits/long-statement-batch-closes-node-link.md)
 - **partly fixed**: [Very long statement texts exceeded the memory of a proxy](resource-limits/long-texts-exceed-proxy-memory.md)
+- fixed: [Rows that a correct plan must hold exceeded the memory of a statement](resource-limits/materialized-rows-exceed-statement-memory.md)
 - fixed: [The values of min and max did not count as statement memory](resource-limits/min-max-state-not-counted.md)
 - fixed: [A loop that nested a record ended every node](resource-limits/nested-record-overflows-node-stack.md)
 - fixed: [A scan of an index on a routine with an unqualified call gave 54000](resource-limits/nested-routine-index-exceeds-statement-memory.md)
@@ -632,8 +660,8 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A recursive function with nested subqueries ended every node](resource-limits/recursive-function-overflows-node-stack.md)
 - fixed: [A transaction kept every version of a table that it changed](resource-limits/repeated-table-changes-exceed-node-memory.md)
 - fixed: [The limit on a result row applied only after the whole row was in memory](resource-limits/result-row-limit-checked-after-encoding.md)
-- **open**: [Retried imports with a foreign key exceed the memory of a node](resource-limits/retried-imports-exceed-node-memory.md)
-- **open**: [A transaction that deletes wide rows and inserts them again exceeds its memory](resource-limits/rewrite-of-own-rows-exceeds-memory.md)
+- fixed: [Retried imports with a foreign key exceed the memory of a node](resource-limits/retried-imports-exceed-node-memory.md)
+- **partly fixed**: [A transaction that deletes wide rows and inserts them again exceeds its memory](resource-limits/rewrite-of-own-rows-exceeds-memory.md)
 - fixed: [A scan of an index on a routine with an exception handler gave 54000](resource-limits/safe-cast-index-exceeds-statement-memory.md)
 - fixed: [Semicolons in literals exhaust a proxy's message memory](resource-limits/semicolons-in-literals-exhaust-proxy-message-memory.md)
 - fixed: [similarity ignored statement_timeout](resource-limits/similarity-ignores-timeout.md)
@@ -711,7 +739,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [RENAME COLUMN rebound a field in another table's default](schema-changes/rename-column-rebinds-field-in-default.md)
 - fixed: [A rename made a routine depend on columns that it never used](schema-changes/rename-makes-routine-depend-on-earlier-columns.md)
 - fixed: [RENAME COLUMN was refused if a BEGIN ATOMIC routine wrote the column](schema-changes/rename-of-written-column-is-refused.md)
-- **partly fixed**: [RENAME COLUMN gives 0A000 after ADD COLUMN, under a body with RETURNING *](schema-changes/rename-refused-after-add-column-with-returning-star.md)
+- fixed: [RENAME COLUMN gives 0A000 after ADD COLUMN, under a body with RETURNING *](schema-changes/rename-refused-after-add-column-with-returning-star.md)
 - fixed: [A rename is refused while a deferred check is pending](schema-changes/rename-refused-for-pending-deferred-check.md)
 - fixed: [A replaced function made a stored DELETE remove all rows](schema-changes/replaced-function-output-name-deletes-all-rows.md)
 - fixed: [CREATE OR REPLACE VIEW accepted another type of the same name, or another collation](schema-changes/replaced-view-changes-column-type-or-collation.md)
@@ -739,7 +767,8 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A sequence value preceded those of the earlier holder of a lock](sequences/buffered-write-follows-nextval.md)
 - fixed: [After a retry, lastval returned a value of the aborted attempt](sequences/currval-keeps-value-of-retried-attempt.md)
 - fixed: [currval and lastval returned a value of a rolled-back sequence](sequences/currval-reads-rolled-back-sequence.md)
-- **partly fixed**: [The failure of the verifier left a gap in a small sequence](sequences/failure-of-other-node-leaves-gap-in-gapless-sequence.md)
+- fixed: [A failed nextval rewound a small sequence](sequences/failed-nextval-rewinds-small-sequence.md)
+- fixed: [The failure of the verifier left a gap in a small sequence](sequences/failure-of-other-node-leaves-gap-in-gapless-sequence.md)
 - fixed: [A default and `RETURNING` of `MERGE` read the `currval` of the last source row](sequences/merge-default-and-returning-read-last-value-of-source.md)
 - fixed: [MERGE was up to 18 times slower if its source called nextval](sequences/merge-with-nextval-source-is-slow.md)
 - fixed: [A planned move left gaps in a small sequence](sequences/move-leaves-gaps-in-gapless-sequence.md)
@@ -768,7 +797,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [The request of a killed client with a large pipeline was not cancelled](sessions/closed-socket-with-unsent-pipeline-is-not-canceled.md)
 - fixed: [A simple query reported success before its commit failed](sessions/command-complete-precedes-failed-commit.md)
 - fixed: [COPY accepted an end marker without a newline](sessions/copy-accepts-unterminated-end-marker.md)
-- **partly fixed**: [COPY TO reports an unknown outcome](sessions/copy-to-reports-unknown-outcome.md)
+- fixed: [COPY TO reports an unknown outcome](sessions/copy-to-reports-unknown-outcome.md)
 - fixed: [psycopg's close() hid the error of a failed DECLARE](sessions/cursor-close-hides-error-of-declare.md)
 - fixed: [A counter update from a cursor bypassed a concurrently built index](sessions/cursor-escrow-skips-concurrent-index.md)
 - fixed: [A cursor refused FETCH after a setting that could not affect its rows](sessions/cursor-refuses-fetch-that-setting-cannot-affect.md)
@@ -777,8 +806,10 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [After a conflict in a nested block, psycopg's outer block succeeded and stored nothing](sessions/deallocate-after-conflict-silently-loses-psycopg-commit.md)
 - fixed: [DECLARE and LOCK TABLE succeeded without an effect](sessions/declare-accepts-writes-and-never-runs-them.md)
 - fixed: [Describe reported no parameters for DECLARE](sessions/declare-cursor-describes-no-parameters.md)
+- fixed: [JDBC failed when it had declared a parameter with a domain](sessions/declared-domain-parameter-is-described-as-base-type.md)
 - fixed: [DISCARD ALL committed the statements of an open pipeline](sessions/discard-all-commits-unsynced-execute.md)
 - fixed: [An error in a pipeline undid DISCARD ALL](sessions/discard-all-undone-by-pipeline-error.md)
+- fixed: [The domain of a parameter was checked at Execute, or not at all](sessions/domain-parameter-fails-at-execute.md)
 - fixed: [drizzle-kit failed on a database with a view](sessions/drizzle-push-fails-with-view.md)
 - fixed: [The error of a query replaced its earlier rows](sessions/error-replaces-earlier-rows.md)
 - fixed: [EXECUTE converted its arguments by explicit casts](sessions/execute-arguments-use-explicit-cast.md)
@@ -791,6 +822,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [JDBC could not call a procedure with an OUT parameter](sessions/jdbc-procedure-output-not-found.md)
 - fixed: [LISTEN waited 10 s for an unavailable partition](sessions/listen-waits-10-seconds-for-partition.md)
 - fixed: [A listener received nothing after a failed COPY](sessions/listener-receives-nothing-after-failed-copy.md)
+- fixed: [MOVE of a portal from Bind gave 0A000](sessions/move-of-protocol-portal-is-refused.md)
 - fixed: [Notices beyond the limit were dropped silently](sessions/notices-dropped-silently.md)
 - fixed: [A notification could precede that of an earlier lock holder](sessions/notification-precedes-buffered-lock.md)
 - fixed: [now() was the time of the first statement](sessions/now-starts-at-first-statement.md)
@@ -830,12 +862,12 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [The load driver's test server did not answer a ping](testing/driver-test-server-ignores-ping.md)
 - fixed: [A killed node of the simulator waited for a retransmission](testing/killed-simulated-node-awaits-retransmission.md)
 - fixed: [The control for missing fsyncs could lose two replicas](testing/missing-fsync-test-loses-two-checkpoints.md)
-- **open**: [One simulated run differed from its repetition on a loaded machine](testing/one-simulated-run-differed-under-load.md)
+- fixed: [One simulated run differed from its repetition on a loaded machine](testing/one-simulated-run-differed-under-load.md)
 - fixed: [The test of planned moves failed when a range stayed in use](testing/planned-move-test-fails-on-busy-range.md)
 - fixed: [A pooled workspace carried state from one simulated run to the next](testing/pooled-workspace-outlives-simulated-run.md)
 - fixed: [x IS NULL IS TRUE was a syntax error](testing/postfix-test-chain-is-syntax-error.md)
 - fixed: [The list-append test finds a cycle on PostgreSQL](testing/postgresql-history-test-fails-on-shared-server.md)
-- **open**: [The check of progress counts attempts while a storage fault still acts](testing/progress-check-counts-attempts-during-delayed-writes.md)
+- fixed: [The check of progress counts attempts while a storage fault still acts](testing/progress-check-counts-attempts-during-delayed-writes.md)
 - fixed: [A test of recovery counted a segment once for each request](testing/recovery-test-counts-repeated-segment-reads.md)
 - fixed: [A scenario's move raced with an automatic split](testing/scenario-move-races-with-split.md)
 - fixed: [v IS JSON IS TRUE gave 42601 and not 0A000](testing/unsupported-test-chain-is-syntax-error.md)
@@ -861,7 +893,8 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A move aborts a transaction whose last write made it large](transactions/last-write-does-not-mark-transaction-large.md)
 - fixed: [Ruled out: a write overtakes a commit that was acknowledged without its outcome](transactions/late-outcome-with-skew-reorders-writes.md)
 - **partly fixed**: [READ ONLY after a first query fixed no snapshot](transactions/late-set-transaction-read-only-gets-conflict.md)
-- **partly fixed**: [A MERGE that only inserts conflicted on all columns](transactions/merge-that-only-inserts-conflicts-on-all-columns.md)
+- fixed: [MERGE skipped updates and deleted wrong rows once its join exceeded a batch](transactions/merge-overwrites-join-column.md)
+- fixed: [A MERGE that only inserts conflicted on all columns](transactions/merge-that-only-inserts-conflicts-on-all-columns.md)
 - fixed: [The last notification of concurrent counter updates did not carry the stored value](transactions/notifications-out-of-commit-order-with-counter-update.md)
 - fixed: [Provisional reads showed half of a transfer](transactions/provisional-read-sees-half-a-transfer.md)
 - fixed: [RAISE internal_error was taken for a panic](transactions/raised-internal-error-skips-confirmation.md)
@@ -876,11 +909,12 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A rollback to a savepoint forgot earlier deferred checks](transactions/rollback-to-savepoint-forgets-pending-checks.md)
 - fixed: [A rolled-back duplicate insert conflicted with updates of the existing row](transactions/rolled-back-duplicate-insert-conflicts-with-update.md)
 - fixed: [After the rollback of a large statement, every commit fails](transactions/rolled-back-spill-fails-every-commit.md)
-- **partly fixed**: [Some comparisons conflict with every row](transactions/scan-conflicts-with-rows-outside-its-comparison.md)
+- fixed: [Some comparisons conflict with every row](transactions/scan-conflicts-with-rows-outside-its-comparison.md)
 - fixed: [A scan over an undone counter update missed a conflict](transactions/scan-over-undone-delta-misses-update.md)
 - fixed: [A signal was sent although an earlier statement had failed](transactions/speculation-runs-side-effects-after-failed-statement.md)
 - fixed: [A retried statement committed without the earlier writes of its transaction](transactions/statement-retry-after-rollback-only-loses-writes.md)
 - fixed: [A failed INSERT ... RETURNING was committed](transactions/streamed-statement-failure-commits.md)
+- **open**: [The validation of a range with many uncached new rows gives 40001](transactions/validation-of-many-uncached-rows-fails.md)
 
 ## types
 
@@ -890,6 +924,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [An untyped value that took a domain lacked its modifier](types/cast-to-domain-truncates-parameter.md)
 - fixed: [An abbreviation whose offset has changed gave a time that was an hour off](types/changing-abbreviation-gives-other-time.md)
 - fixed: [A cast from char to citext kept the padding](types/char-to-citext-keeps-padding.md)
+- fixed: [asyncpg refused every citext column](types/citext-has-builtin-oid.md)
 - fixed: [citext ignores case outside the search path](types/citext-ignores-case-outside-search-path.md)
 - fixed: [ON CONFLICT missed a partial index on citext outside the search path](types/citext-partial-index-is-no-arbiter-outside-search-path.md)
 - fixed: [The second strpos($1, word) of a statement matched case](types/citext-reused-parameter-matches-case.md)
@@ -901,6 +936,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [Other errors of a stricter domain still blocked a deletion](types/domain-index-still-blocks-delete.md)
 - fixed: [A signature with a domain matched the function of its base type](types/domain-signature-matches-base-function.md)
 - fixed: [A domain violation did not name its domain](types/domain-violation-lacks-type-name.md)
+- fixed: [An assigned array element skipped a NOT VALID check](types/element-assignment-skips-unvalidated-domain-check.md)
 - fixed: [An open transaction read a new enum label as empty](types/enum-behind-domain-reads-empty-label.md)
 - fixed: [Variables kept the labels that their enum had at the start of the call](types/enum-variable-keeps-labels-after-rename.md)
 - fixed: [A result lost its domain but kept the scale, or lost a domain that PostgreSQL keeps](types/expression-over-domain-keeps-its-scale.md)
@@ -908,16 +944,18 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A row that an index converts to a stricter domain could not be deleted](types/index-on-domain-blocks-delete.md)
 - **partly fixed**: [Conversions of intervals and arrays to text counted as immutable](types/interval-text-index-returns-deleted-row.md)
 - fixed: [is_nullable ignored the NOT NULL of a domain](types/is-nullable-ignores-domain.md)
+- fixed: [A literal took the domain of another operand without its checks](types/literal-operand-skips-domain-check.md)
 - fixed: [Nested rows with a NULL field were not equal](types/nested-row-equality-gives-null.md)
 - fixed: [A NULL row from a set-returning SQL function became a row of NULLs](types/null-composite-in-set-has-fields.md)
 - fixed: [NULLIF(timestamp, timestamptz) returned timestamptz](types/nullif-turns-timestamp-into-timestamptz.md)
 - fixed: [Overload resolution ignored domains](types/overload-for-domain-is-resolved-by-base-type.md)
 - fixed: [Rare expressions gave other values than PostgreSQL](types/rare-inputs-give-other-values.md)
+- **open**: [The argument of a routine loses its collation](types/routine-argument-loses-collation.md)
 - fixed: [Routines ignored the precision of a domain](types/routine-ignores-domain-precision.md)
 - fixed: [A routine rejected the NULL of an outer join under a NOT NULL domain](types/routine-rechecks-null-of-domain.md)
 - fixed: [After DROP DOMAIN, a query through an index returned a deleted row](types/stale-domain-index-read-after-drop-domain.md)
 - fixed: [An IN list chose its type by slots, not by column references](types/stored-in-list-of-columns.md)
-- fixed: [A stored value failed the NOT VALID check of its own domain](types/stored-value-fails-unvalidated-domain-check.md)
+- **partly fixed**: [A stored value failed the NOT VALID check of its own domain](types/stored-value-fails-unvalidated-domain-check.md)
 - fixed: [A timestamp with a stray T was accepted](types/stray-time-separator-accepted.md)
 - fixed: [A trigram index missed rows that ILIKE matches](types/trigram-unicode-version.md)
 - fixed: [Assigning an unchanged value skipped a NOT VALID domain check](types/unchanged-value-skips-domain-check.md)
@@ -940,6 +978,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A later schema change started the upgrade again](upgrades/later-ddl-restarts-finished-upgrade.md)
 - fixed: [A snapshot after an upgrade hid the earlier ones from the previous release](upgrades/new-snapshot-hides-old-snapshots-from-previous-release.md)
 - fixed: [A dump changed an earlier version's quoted interval argument](upgrades/old-interval-argument-changes-meaning.md)
+- fixed: [After the upgrade, a view with a constant column as a frame offset gave 42P10](upgrades/old-view-with-column-as-frame-offset-fails.md)
 - fixed: [A paused old proxy made the upgraded one exit](upgrades/paused-old-proxy-ends-new-one.md)
 - fixed: [Replacing a routine by its own text made a generated column stale](upgrades/replaced-routine-changes-old-generated-column.md)
 - fixed: [A rolling upgrade corrupts an index](upgrades/rolling-upgrade-from-format-2-corrupts-data.md)
@@ -953,6 +992,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [An upsert routine of 0.5.0 gave 42702 after the upgrade](upgrades/upgrade-breaks-on-conflict-with-variable-name.md)
 - fixed: [Routines of 0.5.0 that named a user's type `money` failed after the upgrade](upgrades/upgrade-breaks-routines-with-hidden-type-names.md)
 - fixed: [Routines of 0.5.0 began to match the case of citext after the upgrade](upgrades/upgrade-changes-citext-comparison-in-routines.md)
+- fixed: [Two corrected conversions changed the indexes of 0.5.0](upgrades/upgrade-changes-two-conversions-in-old-indexes.md)
 - fixed: [A deferred foreign key blocks every statement after an upgrade](upgrades/upgrade-deferred-foreign-key-blocks-all-statements.md)
 - fixed: [The upgrade disabled a correct procedure of 0.4.0](upgrades/upgrade-disables-procedure-with-inout-argument.md)
 - fixed: [The upgrade disabled the WHEN OTHERS fallback of a stored routine](upgrades/upgrade-disables-when-others-fallback.md)
@@ -963,6 +1003,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [The upgrade of a large generated column exceeds the transaction limit](upgrades/upgrade-large-generated-column-blocks-all-statements.md)
 - fixed: [During the upgrade, storage nodes advised erasing healthy replicas](upgrades/upgrade-log-advises-erasing-healthy-replicas.md)
 - fixed: [The upgrade did not see that some indexes had changed](upgrades/upgrade-misses-indexes-of-changed-routines.md)
+- fixed: [The upgrade did not rebuild an index that formats the interval of a routine or a domain](upgrades/upgrade-misses-interval-index-behind-routine.md)
 - fixed: [The upgrade overwrites its own cascaded update](upgrades/upgrade-overwrites-cascaded-row.md)
 - fixed: [The upgrade overwrote correct generated values and index entries](upgrades/upgrade-overwrites-stored-generated-values.md)
 - fixed: [The upgrade overwrote generated values that no changed construct affects](upgrades/upgrade-overwrites-unaffected-generated-values.md)

@@ -90,3 +90,22 @@ Every request completed, and every check passed. The host withheld under 1 s of 
 
 The keyed schema's ranges overlap. With the ORM schema, the p99 is about a fifth higher in both styles, the interactive style retries about 60% more often, and the function style takes about a tenth more CPU time.
 The [locks of foreign-key checks](foreign-key-locks.md) are the likely cause, but this compares all fixes at once.
+
+## The limit on long statements, and the failure detector
+
+`b3906a1a` against `20fead54`, by the method of the load policies. It has the second limit on long statements, four changes of the failure detector and the keepalives, so no figure belongs to one of them. Every check passed.
+
+| | `20fead54` | `b3906a1a` |
+|---|---|---|
+| **Spike to 30,000/s** | | |
+| Worst 5 s p99 of any class, ms | 156, 54, 100 | 72, 56, 88 |
+| Median window's p99 at the peak, ms | 48.7, 51.4, 50.9 | 54.0, 52.6, 55.0 |
+| CPU per request, µs | 171, 179, 186 | 242, 172, 187 |
+| Node-seconds | 331, 339, 339 | 630, 339, 343 |
+| **Longest gap of a probed partition, ms** | | |
+| Owner killed | 500, 505, 534 | 529, 639, 705 |
+| Owner paused | 124, 154, 1,046 | 1,132, 107, 994 |
+| **Time that the machine waited for the host's CPUs, s** | 0, 1, 3 | 14, 1, 0 |
+
+The median window is 1 to 6 ms slower, and the gap after a kill about 130 ms longer, as before. The first run of `b3906a1a` grew to 11 nodes instead of 5 or 6. Its host withheld 14 s of CPU time, which is the likely cause;
+that was not traced. Gaps below 0.2 s again mean that the paused node probably owned no probed partition. The count of seals was cut from the recorded output.
