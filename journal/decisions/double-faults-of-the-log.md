@@ -53,15 +53,22 @@ If no process that knows the count reaches the active controller before the node
 of the proxy within 250 ms of the acknowledgement, or of both and the controller, beside two faults of the store. A count does not tell versions apart, so beside a clone it must arrive before the seal, and
 the clone must not have two copies (`CLONE_WITH_MAJORITY`). `internal/engine/wal/double_fault_test.go` and `internal/sim/undone_slot_test.go` show both sides of each boundary.
 
-## Why no protocol closes the window
+## What a protocol can detect
 
-**Claim.** For any protocol whose only durable state is the store, there is a run in which the store undoes the writes of one commit, the processes end, and recovery omits that commit without an error.
+| The store undoes | Detectable |
+|---|---|
+| Every write of a commit | By no protocol, as proved below |
+| Both copies of the slot, and nothing else | Yes, by acknowledging only after the head is stored, at double the commit latency. Spate does not, so this known issue is a trade-off. |
+
+This entry at first cited the proof for both cases. An independent tester (a model) found that it covers only the first: two lost copies are all of a commit's writes only because this protocol waits for no other.
+
+**Claim.** For any protocol whose only durable state is the store, there is a run in which the store undoes every write of one commit, the processes end, and recovery omits that commit without an error.
 
 **Proof.** Take a run A in which a commit is acknowledged at time t, and let S be the store's contents when its request arrived. By t the protocol has made a finite set W of writes since S, whatever they are: entries, a head,
 copies or counts. In A, the store now undoes W and every process ends. In run B, the store is correct, and every process ends when the request arrives. Both leave exactly S and no process. B has only crashes, so its recovery must
 succeed, and cannot have a commit that it has never seen. Recovery is a function of the store's contents, so it does the same in A. The known-bug test asserts that equality of the objects, byte for byte.
 
-So a protocol can choose only two things: how many writes W has, and how soon after t it adds more. The window of 0.25 s is the second. Closing it moves the update of the head into W, and leaves the same loss for a store that undoes W.
+So a protocol can choose only two things: how many writes W has, and how soon after t it adds more. The window of 0.25 s is the second. Closing it moves the update of the head into W. That detects the loss of the two copies, and leaves the silent loss only for a store that undoes the head too.
 
 | Acknowledgement waits for | Writes in W | p50 and p99 of a record, ms | With 1% of requests at 500 ms | PUTs | Two entries undone | All of W undone |
 |---|---|---|---|---|---|---|
@@ -78,4 +85,4 @@ as a fallback, and at the same PUT rate a slot interval of 82 ms for 57 ms in a 
 - 0.4.0 was not stronger by this measure. Its W was a slot and the head, so two undone writes lost a commit there too, and one stopped its recovery.
 
 The brief's fault, the loss of one storage replica, is far from this boundary. On the built-in store the two entries are in different shards, and each is synced on two replicas before it counts.
-Only state outside the store would help, such as a client that keeps its acknowledged positions. PostgreSQL has the same limit with a disk that undoes a synced write.
+Against a store that undoes every write, only state outside it would help, such as a client that keeps its acknowledged positions. PostgreSQL has the same limit with a disk that undoes a synced write.

@@ -61,7 +61,7 @@ one that the process wrote (`wal.HeadWitness`). That takes one round; the first 
 A row that is locked across a log write commits half as often. A seal takes one more request, or up to four if
 its writer is alive, in place of the listing. Failure detection keeps its thresholds: a stall is the age of one request, not of a slot with its head.
 The first version sealed a healthy node whose head was on a server that did not answer for 10 s. The controller now reads the head of a stalled log, and blames
-storage if that fails too (`TestSlowServerOfOneHeadGetsNoNodeReplaced`); the node's partitions wait for that server.
+storage if that fails too (`TestSlowServersOfOneLogGetNoNodeReplaced`); the node's partitions wait for that server.
 Each ended node leaves one more object of 21 bytes.
 
 ## What remains
@@ -71,4 +71,4 @@ can detect that; see [unsafe stores](../object-storage/store-faults-that-no-clie
 
 ## Tests
 
-`TestRevertedNodeAcknowledgesNothingBelowItsSeal` and `TestLostLastSlotsStopRecoveryUntilTheyAreRestored` in the simulator, and `internal/engine/wal/head_test.go`.
+`TestRevertedNodeAcknowledgesNothingBelowItsSeal` and `TestLostSlotsStopRecoveryUntilTheyAreRestored` in the simulator, and `internal/engine/wal/head_test.go`.

@@ -8,4 +8,4 @@ Found by an independent tester (a model). With a running controller, recovery st
 
 **Cost.** None.
 
-**Test.** `TestGapOfAnyLengthAndPositionIsReported`.
+**Test.** `TestLegacyGapOfAnyLengthAndPositionIsReported`.

@@ -8,4 +8,4 @@ A known limit, reproduced by an independent tester (a model). The cluster came u
 
 **Cost.** None beyond that listing.
 
-**Test.** `TestGapOfAnyLengthAndPositionIsReported`.
+**Test.** `TestLegacyGapOfAnyLengthAndPositionIsReported`.

@@ -10,4 +10,4 @@ Found by an independent tester (a model). With the slot 47 after the replay slot
 
 **Cost.** 128 LIST requests for each seal, and for each log that the collector reads.
 
-**Test.** `TestGapOfAnyLengthAndPositionIsReported`.
+**Test.** `TestLegacyGapOfAnyLengthAndPositionIsReported`.

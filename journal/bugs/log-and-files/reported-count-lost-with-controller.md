@@ -20,7 +20,8 @@ log does, also for a branch, a stream and the collector.
 | Updates in addition to the slots | 7,224 PUT/s at 140 nodes, above the documented 6,500 |
 
 **Open.** The loss of every copy of the last slots is unnoticed if the node ends within 0.2 s and one PUT of them (0.4 s more under a rate limit), or the store also undoes the head, and
-no report reaches the controller that seals the node. Storage then equals that of a crash before the commit, and [a second round in each commit would only add one write to those that the store must undo](../../decisions/double-faults-of-the-log.md#why-no-protocol-closes-the-window) (`WITHOUT_ANY_COUNT`). A
+no report reaches the controller that seals the node. Storage then equals that of a crash before the commit (`WITHOUT_ANY_COUNT`). The first case is [a trade-off](../../decisions/double-faults-of-the-log.md#what-a-protocol-can-detect): acknowledging only after the head is stored
+would detect the two lost copies, at double the commit latency. No protocol can detect the second, in which the store undoes every write of the commit. A
 report that arrives after the seal is logged only while the node is in the cluster state, for about a minute. `wal.TestKnownBugLossOfBothCopiesOfAnUncountedSlotIsUnnoticed` shows the window.
 
 **Cost.** Up to 5 PUTs a second for each node that commits. Each replaces half a slot, so the bounds on the PUT rate hold, and the slot interval grows: by 1% at 4 nodes, 5% at 60, and from 50 to
