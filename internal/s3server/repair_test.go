@@ -113,6 +113,24 @@ func TestOldDiskDoesNotVote(t *testing.T) {
 	requireObjects(t, cluster.OpenClient(), objects)
 }
 
+// No write is missing from either disk. This test passes while its bug shows. See journal/decisions/storage-zones.md.
+func TestKnownBugRestartedReplicaWaitsForUnreachableOne(t *testing.T) {
+	t.Parallel()
+	cluster := s3servertest.NewCluster(t, 3, nil)
+	objects := putObjects(t, cluster, "early/", 10)
+	cluster.StopNode(1)
+	requireObjects(t, cluster.OpenClient(0, 2), objects)
+	cluster.StopNode(0)
+	cluster.StartNode(0)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	_, err := objstore.NewReliable(cluster.OpenClient(0, 2)).Head(ctx, "early/1")
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+
+	cluster.StartNode(1)
+	requireObjects(t, cluster.OpenClient(0, 2), objects)
+}
+
 // This shows both that TrustDisk restores service, and that the scenario above loses data without recovery.
 func TestTrustDiskServesFromAnOldDisk(t *testing.T) {
 	t.Parallel()

@@ -94,12 +94,27 @@ func TestBranchDeletionFreesFullStore(t *testing.T) {
 	}
 }
 
+// createStoppedBranch creates the branch "copy", runs it, and deletes the padding of which it keeps the files.
+func (s *scenario) createStoppedBranch() (prefix string) {
+	s.writePadding(false)
+	prefix = s.mustCreateBranch("copy", history.Latest)
+	s.runBranch(s.t, prefix, func(*testing.T, *Cluster) {})
+	s.writePadding(true)
+	return prefix
+}
+
+// This test passes while its bug shows. See journal/bugs/object-storage/branch-delete-cannot-free-full-store.md.
+func TestKnownBugStoppedBranchIsNotDeletedFromFullStore(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		s.createStoppedBranch()
+		s.fillStore(false)
+		require.ErrorIs(t, branch.Delete(s.ctx, objstore.NewReliable(s.NewProcess("operator").Store), "copy"), objstore.ErrFull)
+	})
+}
+
 func TestBranchIsNotDeletedWithoutChallenge(t *testing.T) {
 	runScenario(t, func(t *testing.T, s *scenario) {
-		s.writePadding(false)
-		prefix := s.mustCreateBranch("copy", history.Latest)
-		s.runBranch(t, prefix, func(*testing.T, *Cluster) {})
-		s.writePadding(true)
+		prefix := s.createStoppedBranch()
 		names := s.listNames(layout.BranchDirectory)
 		s.fillStore(false)
 		err := branch.Delete(s.ctx, objstore.NewReliable(s.NewProcess("operator").Store), "copy")

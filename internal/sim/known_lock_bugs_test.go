@@ -77,3 +77,59 @@ func TestKnownBugRefusedInsertAbortsHolderOfParent(t *testing.T) {
 		})
 	}
 }
+
+// See journal/bugs/locks/lock-timeout-of-writers-starves-retry.md.
+func TestKnownBugAutomaticLockOfRetryOutlastsLockTimeout(t *testing.T) {
+	const conflictCount = 6
+	const read, write = "SELECT total FROM counters WHERE id = 1", "UPDATE counters SET total = 2 * total + 1 WHERE id = 1"
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		writer, retry := s.openSession("SET lock_timeout = 20"), s.openSession()
+		for range conflictCount {
+			retry.requireRows("BEGIN; " + read)
+			writer.requireRows(write)
+			retry.requireSQLState("40001", "UPDATE counters SET total = 2 * total + 1 WHERE id = 2; COMMIT")
+			retry.requireRows("ROLLBACK")
+		}
+		retry.requireRows("BEGIN; " + read)
+		writer.requireRows("BEGIN; SELECT FROM counters WHERE id = 0")
+		activity, start := retry.startScript("SELECT pg_sleep(0.1), (SELECT total FROM counters WHERE id = 1 + 0 * step) FROM generate_series(1, 30) step"), time.Now()
+		writer.requireSQLState("40001", write+"; COMMIT")
+		require.InDelta(t, 1.5, time.Since(start).Seconds(), 0.2) // in virtual time
+		require.NoError(t, activity.wait(t))
+		retry.requireRows("COMMIT")
+	})
+}
+
+// See journal/bugs/locks/read-copy-counts-as-requested-lock.md.
+func TestKnownBugCopyOfSlowNodeOutlastsLockTimeout(t *testing.T) {
+	const pauseDuration = time.Second
+	runScenario(t, func(t *testing.T, s *scenario) {
+		s.leaseCopy(s.nodes[1], 0)
+		s.pauseAllControllers() // A seal would end the wait.
+		s.nodes[1].Process.Pause(false)
+		time.AfterFunc(pauseDuration, s.nodes[1].Process.Resume)
+		writer, start := s.begin(s.nodes[0]), time.Now()
+		writer.SetLockTimeout(10 * time.Millisecond)
+		require.NoError(t, writer.put(0, 1).commit())
+		require.InDelta(t, pauseDuration.Seconds(), time.Since(start).Seconds(), 0.2) // in virtual time
+	})
+}
+
+// The inserted job sorts after the claimed one. See journal/bugs/locks/skip-locked-write-skew.md.
+func TestKnownBugClaimOrderedOutsideItsIndexConflictsWithLaterJob(t *testing.T) {
+	for order, isConflictExpected := range map[string]bool{"id": false, "abs(id)": true, "priority": true} {
+		t.Run(order, func(t *testing.T) {
+			runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
+				producer := s.openSession("CREATE TABLE jobs (id int PRIMARY KEY, queue int, priority int)", "CREATE INDEX ON jobs (queue, id)",
+					"INSERT INTO jobs SELECT g, g / 4, g FROM generate_series(0, 399) g", "ANALYZE jobs")
+				worker := s.openSession("BEGIN", "DELETE FROM jobs WHERE id = (SELECT id FROM jobs WHERE queue = 1 ORDER BY "+order+" LIMIT 1 FOR UPDATE SKIP LOCKED)")
+				producer.requireRows("INSERT INTO jobs VALUES (1000, 1, 1000)")
+				if isConflictExpected {
+					worker.requireSerializationFailure(`^conflict.*jobs`, "COMMIT")
+				} else {
+					worker.requireRows("COMMIT")
+				}
+			})
+		})
+	}
+}

@@ -65,6 +65,17 @@ func TestKnownBugWriteSentToFailedNodeWaitsForSeal(t *testing.T) {
 	})
 }
 
+// See journal/bugs/cluster/write-waits-for-recovery-of-paused-node.md.
+func TestKnownBugCommitInSealedLogWaitsForRecovery(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		increment, recovery := s.startIncrementInSealedLog("id = 0")
+		time.Sleep(10 * time.Second)
+		increment.requireBlocked(t)
+		recovery.release()
+		require.NoError(t, increment.wait(t))
+	})
+}
+
 // See journal/bugs/locks/retry-lock-deadlocks-queue-worker.md. The abort keeps the waiter from starving.
 func TestKnownBugQueueWorkerWithManyConflictsAbortsHolderOfRow(t *testing.T) {
 	const toleratedCount = 32

@@ -208,18 +208,25 @@ func TestWriteSentToPausedNodeDoesNotWaitForItsRecovery(t *testing.T) {
 	}
 }
 
+// startIncrementInSealedLog kills the coordinator of an increment that is in its log, and holds the recovery after the seal.
+func (s *sqlScenario) startIncrementInSealedLog(condition string) (increment pendingCall, recovery *breakpoint) {
+	recovery = s.holdRecovery()
+	slot := s.holdRequests(matchRecords(nil, memstore.AfterEffect, hasRequestID))
+	increment = s.startIncrement(condition)
+	hit := slot.waitForHit(nil)
+	increment.requireBlocked(s.t)
+	coordinator := s.nodes[slices.IndexFunc(s.nodes, func(node *Node) bool { return node.Process == hit.process })]
+	coordinator.Process.Kill(false)
+	slot.release()
+	s.waitForState(coordinator, cluster.NodeState_SEALED)
+	return increment, recovery
+}
+
 func TestWriteInSealedLogIsNotRefusedBeforeRecovery(t *testing.T) {
 	for condition, expectedTotals := range map[string][]string{"id = 0": {"[1]", "[0]", "[0]"}, "id IN (0, 1)": {"[1]", "[1]", "[0]"}} {
 		t.Run(condition, func(t *testing.T) {
 			runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
-				recovery, slot := s.holdRecovery(), s.holdRequests(matchRecords(nil, memstore.AfterEffect, hasRequestID))
-				increment := s.startIncrement(condition)
-				hit := slot.waitForHit(nil)
-				increment.requireBlocked(t)
-				coordinator := s.nodes[slices.IndexFunc(s.nodes, func(node *Node) bool { return node.Process == hit.process })]
-				coordinator.Process.Kill(false)
-				slot.release()
-				s.waitForState(coordinator, cluster.NodeState_SEALED)
+				increment, recovery := s.startIncrementInSealedLog(condition)
 				time.Sleep(3 * time.Second)
 				increment.requireBlocked(t)
 				recovery.release()

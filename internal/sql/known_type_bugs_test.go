@@ -28,3 +28,9 @@ func TestKnownBugAssignmentInTriggerMustPassUnvalidatedDomainCheck(t *testing.T)
 		"CREATE FUNCTION copy_price() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.price := NEW.price; RETURN NEW; END'",
 		"CREATE TRIGGER copy_price BEFORE UPDATE ON seats FOR EACH ROW EXECUTE FUNCTION copy_price()", "UPDATE seats SET id = 2 RETURNING price")
 }
+
+// See journal/bugs/types/citext-ignores-case-outside-search-path.md.
+func TestKnownBugCitextIgnoresCaseOutsideSearchPath(t *testing.T) {
+	assertKnownDifference(t, "1|t", "0|f", "CREATE EXTENSION citext", "CREATE TABLE words AS SELECT 'a'::citext AS word",
+		"SELECT set_config('search_path', '', false)", "SELECT strpos('A', word), word = 'A' FROM public.words")
+}

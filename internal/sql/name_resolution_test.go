@@ -27,9 +27,3 @@ func TestOldViewKeepsItsOverloadWhenReplaced(t *testing.T) {
 	requireCode(t, "2BP01", c.run("DROP FUNCTION label(timestamptz)"), "the overload that the view calls")
 	assert.Equal(t, []string{"2.00|zone|1"}, c.mustRun(t, "TABLE report"))
 }
-
-// See journal/bugs/types/citext-ignores-case-outside-search-path.md.
-func TestCitextIgnoresCaseOutsideSearchPath(t *testing.T) {
-	assertKnownDifference(t, "1|t", "0|f", "CREATE EXTENSION citext", "CREATE TABLE words AS SELECT 'a'::citext AS word",
-		"SELECT set_config('search_path', '', false)", "SELECT strpos('A', word), word = 'A' FROM public.words")
-}

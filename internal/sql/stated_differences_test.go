@@ -41,11 +41,6 @@ func TestConflictTargetIgnoresVariable(t *testing.T) {
 		"CREATE FUNCTION add_seat(id int) RETURNS int LANGUAGE plpgsql AS 'BEGIN INSERT INTO seats VALUES (id) ON CONFLICT (id) DO NOTHING; RETURN id; END'", "SELECT add_seat(1)")
 }
 
-func TestTableCanBeChangedOnceLoopHasReadItsRows(t *testing.T) {
-	assertKnownDifference(t, "0", "55006", "CREATE TABLE seats AS SELECT 1 AS id", `CREATE FUNCTION empty_seats() RETURNS int LANGUAGE plpgsql AS $$
-		DECLARE r record; BEGIN FOR r IN TABLE seats LOOP TRUNCATE seats; END LOOP; RETURN count(*) FROM seats; END $$`, "SELECT empty_seats()")
-}
-
 func TestRunningLoopReadsAllRowsOfDroppedIndex(t *testing.T) {
 	c := newClient(t, sql.Options{}, "CREATE TABLE seats (id int PRIMARY KEY, price int)", "INSERT INTO seats SELECT n, -n FROM generate_series(1, 5000) n",
 		"CREATE INDEX prices ON seats (price)", `CREATE FUNCTION count_seats() RETURNS int LANGUAGE plpgsql AS $$ DECLARE r record; n int := 0; BEGIN
@@ -55,11 +50,6 @@ func TestRunningLoopReadsAllRowsOfDroppedIndex(t *testing.T) {
 		END LOOP; RETURN n; END $$`)
 	assert.Contains(t, c.mustRun(t, "EXPLAIN SELECT concat(price) FROM seats ORDER BY price")[0], "prices")
 	assert.Equal(t, []string{"5000"}, c.mustRun(t, "SELECT count_seats()"))
-}
-
-func TestQuotedBodyKeepsWeakerRulesOfGrouping(t *testing.T) {
-	assertKnownDifference(t, "9", "42803",
-		"CREATE FUNCTION add_count() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN n + count(*) FROM (SELECT 8 AS n) s; END'", "SELECT add_count()")
 }
 
 func TestOldViewsKeepWeakerRulesOfGrouping(t *testing.T) {

@@ -38,7 +38,7 @@ An independent tester (a model) lost 11 of 12 acknowledged writes with one old d
 3. A returns with the copy, C dies and B resumes. B has seen no successor, so it offers its handover too, and A and B elect a leader without those commits.
 
 Each holder enforced "one successor" alone. The model passed, so it did not reach this sequence; its bounds were not examined. One holder per shard, such as a handover only while the third replica is down,
-looks sufficient. It needs a model that first finds this counterexample. Until then, a restart during a zone outage waits for that zone or its replacement.
+looks sufficient. It needs a model that first finds this counterexample. Until then, a restart during a zone outage waits for that zone or its replacement (`s3server.TestKnownBugRestartedReplicaWaitsForUnreachableOne`).
 
 ## Adding and removing nodes: not built
 

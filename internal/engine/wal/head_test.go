@@ -43,7 +43,7 @@ func TestHeadShowsThatAllCopiesOfTheLastSlotsWereUndone(t *testing.T) {
 }
 
 // The node ends between the commit and the update of its head, and nobody reports the slot. This test passes while its bug shows. See
-// journal/decisions/double-faults-of-the-log.md, which shows that no protocol can notice it.
+// journal/decisions/double-faults-of-the-log.md, which shows that detecting it would double the commit latency.
 func TestKnownBugLossOfBothCopiesOfAnUncountedSlotIsUnnoticed(t *testing.T) {
 	runForkTest(t, 0, func(t *testing.T, f *forkedLog) {
 		f.commitRecords(RingSize)

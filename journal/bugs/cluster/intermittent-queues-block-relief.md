@@ -34,3 +34,5 @@ The last evens out the placement, but the symptom stayed, and it gives more to n
 **What failed.** Reserving empty nodes for orphans for 4 s, even against an overload. The orphans were often placed before the second replacement was ready, so the first got still more; 1 of 317 runs failed.
 
 **Wrong guess.** That the failures needed manual placement. Those have a cause of their own: a replacement that registers after the recovery stays empty for good, so that variant was not restored.
+
+**Open.** The late replacement under manual placement: `sim.TestKnownBugLateReplacementStaysEmptyUnderManualPlacement`. No fix was attempted.

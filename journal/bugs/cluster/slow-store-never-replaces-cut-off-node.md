@@ -7,3 +7,5 @@ Found by an independent tester (a model). With 550 ms added to every request, a 
 **Fix.** Each has its own timeout. The node is replaced after 14 s, at no cost.
 
 **Test.** `TestNodeWithoutStorageIsReplacedWhileStoreIsSlow`.
+
+**Open.** The promised bound is 3 s. In the simulator the node is fenced after 10.7 s with that latency, and after 1.3 s without it: `sim.TestKnownBugCutOffNodeIsReplacedLateUnderSlowStorage`.

@@ -22,3 +22,5 @@ A replay from the first suspicion would shorten the outage, but bounds nothing, 
 The longest gap after a pause was 1.16 to 1.37 s with the first version, against 1.12 and 1.20 s in 0.5.0.
 
 **Test.** `sim.TestWriteSentToPausedNodeDoesNotWaitForItsRecovery`, `sim.TestWriteInSealedLogIsNotRefusedBeforeRecovery`.
+
+**Open.** A write whose commit is in the sealed log still waits for the recovery: `sim.TestKnownBugCommitInSealedLogWaitsForRecovery`.

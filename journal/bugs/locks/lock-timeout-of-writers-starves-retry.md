@@ -9,3 +9,5 @@ Known since [only requested locks change results](../../decisions/requested-lock
 **Cost.** That wait. An idle retry still loses its locks after 1 s.
 
 **Test.** `sim.TestRetryOutlastsWritersWithLockTimeout`.
+
+**Open.** The wait beyond `lock_timeout`: `sim.TestKnownBugAutomaticLockOfRetryOutlastsLockTimeout`.

@@ -12,3 +12,5 @@ although [only requested locks](../../decisions/requested-locks.md) may cause th
 **Cost.** A write waits up to 1.5 s beyond its timeout for a holder that is slow but not sealed.
 
 **Test.** `sim.TestReadCopyDoesNotFailWriterWithLockTimeout`, `sim.TestLockTimeoutEndsWaitForCopyOfSealedNode`.
+
+**Open.** The wait beyond `lock_timeout`: `sim.TestKnownBugCopyOfSlowNodeOutlastsLockTimeout`.

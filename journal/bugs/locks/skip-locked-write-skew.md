@@ -89,3 +89,5 @@ The test would repeat the side effects, and plan the subquery twice. A batched l
 (`TestKnownBugClaimsThatJoinSubqueryConflictOnSkippedRows`).
 
 **Tests.** `internal/sim/rejected_locked_row_test.go`, `internal/sim/ordered_claim_test.go`, `sim.TestExhaustedSkipLockedScanIsSerializable`, `sim.TestExhaustedSkipLockedScanIgnoresOtherClaims`, `sim.TestExhaustedSkipLockedScanWaitsForCommittingMatch`.
+
+**Open.** A sort key that bounds nothing makes a claim conflict with the insert of a row that sorts later: `sim.TestKnownBugClaimOrderedOutsideItsIndexConflictsWithLaterJob`. No fix was attempted.

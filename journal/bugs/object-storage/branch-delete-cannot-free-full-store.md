@@ -15,3 +15,5 @@ The command deletes those objects if the challenge has passed, or if the branch 
 **Cost.** One request per branch and cycle while the store is full.
 
 **Test.** `sim.TestBranchDeletionFreesFullStore`, with and without a reserve, whose store stays full until the parent's files are deleted; in 0.5.0, any deletion made room in it. `sim.TestBranchIsNotDeletedWithoutChallenge`.
+
+**Open.** A branch that has run is not deleted from a store without any free space: `sim.TestKnownBugStoppedBranchIsNotDeletedFromFullStore`.

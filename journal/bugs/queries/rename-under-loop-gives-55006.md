@@ -8,6 +8,6 @@ Found by an independent tester (a model). A migration looped over a table, and r
 
 **Fix.** Since cccaaada, a query that has read all its rows holds no table, and a running one allows changes of an enum. f5923ffc allows `DROP INDEX`, because the entries last until the commit.
 
-**Cost.** Once a query has read all its rows, `TRUNCATE` under its loop succeeds, where PostgreSQL gives 55006. Under one that is still running, `ALTER DOMAIN`, `DROP FUNCTION ... CASCADE` and replacing an indexed routine give 55006, where PostgreSQL accepts them; those three have no test.
+**Cost.** Once a query has read all its rows, `TRUNCATE` under its loop succeeds, where PostgreSQL gives 55006. Under one that is still running, `ALTER DOMAIN`, `DROP FUNCTION ... CASCADE` and replacing an indexed routine give 55006, where PostgreSQL accepts them (`sql.TestKnownBugRunningLoopRefusesChangesOfDomainsAndRoutines`).
 
-**Test.** `internal/sql/testdata/routine_fetches.sql`, `sql.TestTableCanBeChangedOnceLoopHasReadItsRows` and `sql.TestRunningLoopReadsAllRowsOfDroppedIndex`.
+**Test.** `internal/sql/testdata/routine_fetches.sql`, `sql.TestKnownBugTableCanBeChangedOnceLoopHasReadItsRows` and `sql.TestRunningLoopReadsAllRowsOfDroppedIndex`.

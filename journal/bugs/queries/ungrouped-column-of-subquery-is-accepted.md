@@ -11,3 +11,5 @@ anonymous row. The values were unique in their groups, but PostgreSQL could not 
 **Cost.** A dump with such a view needs a corrected query before it is restored.
 
 **Test.** `internal/sql/testdata/grouped_columns.sql`, and `sql.TestOldViewsKeepWeakerRulesOfGrouping`.
+
+**Open.** A quoted body is still accepted: `sql.TestKnownBugQuotedBodyKeepsWeakerRulesOfGrouping`.

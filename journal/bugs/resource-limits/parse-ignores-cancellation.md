@@ -23,3 +23,5 @@ The text of `EXECUTE` waits for working memory as a whole.
 
 **Test.** `TestCancellationEndsCompilation`, `TestCancellationEndsCompilationWithinStatement`, `TestCancellationEndsParse`,
 `TestCanceledParseHoldsMemoryUntilItFinishes` and `TestCancellationAndTimeoutEndWaitForParser`.
+
+**Open.** The number of cancellation checks does not grow with a printed definition, or with the argument of `md5` or `translate`: `TestKnownBugPrintingOfDefinitionIgnoresCancellation`, `TestKnownBugLinearBuiltinCallIgnoresCancellation`.

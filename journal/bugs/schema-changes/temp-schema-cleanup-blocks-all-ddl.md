@@ -13,3 +13,5 @@ Found by an independent tester (a model).
 **Cost.** A temporary schema stays while the primary key of a permanent table with such an index depends on it.
 
 **Test.** `TestTemporarySchemaCleanupCallsNoRoutine`, `TestTemporarySchemaCleanupKeepsKeyOfPermanentTable`.
+
+**Open.** The unrelated temporary tables of that schema stay too: `TestKnownBugAbandonedSchemaStaysIfItsDropCallsRoutine`.

@@ -16,4 +16,4 @@ An independent tester (a model) then found what the change did to clusters of 0.
 **Decision.** A column of type `citext` ignores case under every path. That is what its author has asked for, PostgreSQL's documentation describes its own behavior as a pitfall,
 and changing it alters the results of stored routines. The reference states the difference.
 
-**Test.** `sql.TestCitextIgnoresCaseOutsideSearchPath`.
+**Test.** `sql.TestKnownBugCitextIgnoresCaseOutsideSearchPath`.

@@ -8,4 +8,4 @@ Found by an independent tester (a model). With `citext` in a schema that the pat
 
 **Cost.** `citext` ignores case under every search path, unlike in PostgreSQL. The reference states that.
 
-**Test.** `sql.TestCitextIgnoresCaseOutsideSearchPath` asserts the restored comparison. It has no upsert.
+**Test.** `sql.TestKnownBugCitextIgnoresCaseOutsideSearchPath` asserts the restored comparison. It has no upsert.

@@ -8,4 +8,4 @@ Found by an independent tester (a model). 1,000,000 calls took 6.1 s instead of 
 
 **Cost.** `citext` ignores case under every search path, unlike in PostgreSQL. The reference states that.
 
-**Test.** None measures the time. `sql.TestCitextIgnoresCaseOutsideSearchPath` asserts the restored comparison.
+**Test.** None measures the time. `sql.TestKnownBugCitextIgnoresCaseOutsideSearchPath` asserts the restored comparison.

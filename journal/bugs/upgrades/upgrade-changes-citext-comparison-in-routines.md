@@ -9,4 +9,4 @@ A client's 100 lookups in 100,000 rows took 12 s instead of 0.04 s. The upgrade 
 
 **Cost.** `citext` ignores case under every search path, unlike in PostgreSQL. The reference states that.
 
-**Test.** `sql.TestCitextIgnoresCaseOutsideSearchPath`.
+**Test.** `sql.TestKnownBugCitextIgnoresCaseOutsideSearchPath`.
