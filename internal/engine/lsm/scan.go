@@ -278,10 +278,11 @@ func (s *scan) extendEmptyRange(key []byte) bool {
 	return true
 }
 
-// skipEmptyRange moves s.unread past the known empty range that contains key, if there is one.
+// skipEmptyRange moves s.unread past the known empty range that contains key, if there is one. A range can contain deleted keys, so
+// a scan with visitsDeleted skips none.
 func (s *scan) skipEmptyRange(key []byte) bool {
 	known := s.state.emptyRanges.find(key)
-	if known == nil || known.commit > s.read.Snapshot {
+	if known == nil || s.visitsDeleted || known.commit > s.read.Snapshot {
 		return false
 	}
 	s.read.observeTimestamps(known.commit, known.proposal)
