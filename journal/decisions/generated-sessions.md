@@ -21,7 +21,7 @@ and [grouping](../bugs/queries/grouped-field-of-whole-row-rejected.md), and two 
 concurrent sessions or faults are beyond them.
 
 The grammars once avoided four cases. They now include [a volatile operand of `IN`](../bugs/queries/volatile-operand-of-in-list-runs-once.md), which needed a fix, and a referential action that another one repairs,
-which had been fixed meanwhile (250 sessions each). They still avoid [three stated differences](../bugs/queries/remaining-sql-differences.md): the discarded call beside a set-returning function, the stale plan after a domain is renamed,
+which had been fixed meanwhile (`nullable_references`; 200 sessions each). In a `WHERE` clause, the items of `NOT IN` ascend in cost, by which PostgreSQL sorts their comparisons. They still avoid [three stated differences](../bugs/queries/remaining-sql-differences.md): the discarded call beside a set-returning function, the stale plan after a domain is renamed,
 and `GMT` as the zone of `date_add` in Dublin. `domains` avoids [an open bug](../bugs/types/stored-value-fails-unvalidated-domain-check.md).
 
 A rare session of `domains` differs because PostgreSQL keeps a cached cast after a constraint is added to the base of a domain; a new session there gives Spate's error.
