@@ -1,11 +1,59 @@
 package proxy_test
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
+
+func TestPreparedStatementKeepsDomainOfParameterAfterTypeChange(t *testing.T) {
+	assertTranscript(t, "CREATE DOMAIN minutes AS interval minute; CREATE TABLE holds (id int, duration minutes)",
+		`> P s insert into holds values ($1, $2) returning duration::text | S
+< ParseComplete Ready[I]
+> Q alter table holds alter id type bigint
+< Done[ALTER TABLE] Ready[I]
+> B - s 1 15 | E - | S
+< BindComplete ["00:15:00"] Done[INSERT 0 1] Ready[I]
+`)
+}
+
+func TestBoundParameterDoesNotFollowChangeOfItsType(t *testing.T) {
+	const inserted = "Done[INSERT 0 1] Ready[T]"
+	const swap = "alter type state rename value 'held' to 'reserved'; alter type state rename value 'sold' to 'held'"
+	for _, test := range []struct{ parameterType, value, change, tags, expected string }{
+		{"state", "held", swap, "Done[ALTER TYPE] Done[ALTER TYPE]", `["reserved"] ` + inserted},
+		{"state[]", "{held,NULL,sold}", swap, "Done[ALTER TYPE] Done[ALTER TYPE]", `["{reserved,NULL,held}"] ` + inserted},
+		{"pair", "(1,2)", "alter type pair drop attribute a, add attribute c int", "Done[ALTER TYPE]", "ERROR[0A000] Ready[E]"},
+		{"state", "held", "alter type state add value 'free' before 'held'", "Done[ALTER TYPE]", `["held"] ` + inserted},
+		{"state", "held", "alter type state rename value 'held' to 'paid'", "Done[ALTER TYPE]", `["paid"] ` + inserted},
+		{"entry", "(held,now)", swap, "Done[ALTER TYPE] Done[ALTER TYPE]", "ERROR[0A000] Ready[E]"},
+		{"entry is null", "(held,now)", "do 'begin perform pg_sleep(0.1); end'", "Done[DO]", `["false"] ` + inserted},
+		{"pair", "(1,2)", "alter type pair rename attribute a to c", "Done[ALTER TYPE]", `["(1,2)"] ` + inserted},
+	} {
+		assertTranscript(t, "CREATE TYPE state AS ENUM ('held', 'sold'); CREATE TYPE pair AS (a int, b int); CREATE TYPE entry AS (state state, at timestamptz); CREATE TABLE log (entry text)", fmt.Sprintf(`> Q begin
+< Done[BEGIN] Ready[T]
+> P - insert into log values (($1::%s)::text) returning entry | B p - %s | S
+< ParseComplete BindComplete Ready[T]
+> Q %s
+< %s Ready[T]
+> E p | S
+< %s
+`, test.parameterType, test.value, test.change, test.tags, test.expected))
+	}
+}
+
+func TestBoundEnumParametersKeepTheirPositions(t *testing.T) {
+	assertTranscript(t, "CREATE TYPE state AS ENUM ('held', 'sold'); CREATE TABLE seats (a state, b int, c state, d state)", `> Q begin
+< Done[BEGIN] Ready[T]
+> P - insert into seats values ($1, $2, $3, $4) returning seats::text | B p - sold 7 sold held | S
+< ParseComplete BindComplete Ready[T]
+> E p | S
+< ["(sold,7,sold,held)"] Done[INSERT 0 1] Ready[T]
+`)
+}
 
 const createPositiveDomain = "CREATE DOMAIN positive AS int CHECK (VALUE > 0); CREATE TABLE seats (price positive, prices positive[])"
 
@@ -51,4 +99,43 @@ func TestDeclaredDomainOfParameterIsDescribed(t *testing.T) {
 		require.NoError(t, insert("{3}"))
 		requireCode(t, "23514", insert("{0}"))
 	})
+}
+
+func TestComparisonWithDomainOverEnumAcceptsEveryLabel(t *testing.T) {
+	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
+		conn := p.connect(t)
+		execute(t, conn, `CREATE TYPE state AS ENUM ('new', 'legacy'); CREATE DOMAIN order_state AS state NOT NULL;
+			CREATE TABLE orders (id int PRIMARY KEY, state order_state); CREATE INDEX ON orders (id) WHERE state <> 'legacy';
+			INSERT INTO orders VALUES (1, 'legacy')`)
+		execute(t, conn, "ALTER DOMAIN order_state ADD CHECK (VALUE <> 'legacy') NOT VALID")
+		execute(t, conn, "INSERT INTO orders VALUES (2, 'new')")
+		for _, condition := range []string{"state = $1", "$1 <= state", "state IN ($1)", "state BETWEEN $1 AND $1", "CASE state WHEN $1 THEN true END", "(state, id) = ($1, 1)"} {
+			query := "SELECT count(*) FROM orders WHERE " + condition
+			assert.EqualValues(t, 1, queryInteger(t, conn, strings.ReplaceAll(query, "$1", "'legacy'")), condition)
+			for expected, label := range map[string][]byte{"1": []byte("legacy"), "0": nil} {
+				result := conn.PgConn().ExecParams(t.Context(), query, [][]byte{label}, nil, nil, nil).Read()
+				require.NoError(t, result.Err, condition)
+				assert.Equal(t, expected, string(result.Rows[0][0]), condition)
+			}
+		}
+	})
+}
+
+// The outcomes are those of PostgreSQL 18.
+func TestVolatileDomainCheckRunsOnce(t *testing.T) {
+	for _, check := range []string{"nextval('calls') > 0", "count_call()"} {
+		runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
+			conn := p.connect(t)
+			execute(t, conn, `CREATE SEQUENCE calls; CREATE FUNCTION count_call() RETURNS bool LANGUAGE sql AS $$SELECT nextval('calls') > 0$$;
+				CREATE DOMAIN counted AS int CHECK (`+check+`); CREATE TABLE items (value counted);
+				CREATE FUNCTION accept(counted) RETURNS int LANGUAGE sql AS 'SELECT 1'`)
+			getCallCount := func() int { return int(queryInteger(t, conn, "SELECT currval('calls')")) }
+			for index, statement := range []string{"INSERT INTO items VALUES ($1)", "SELECT accept($1)", "SELECT lag(value, 1, $1) OVER () FROM (TABLE items LIMIT 1) s"} {
+				require.NoError(t, conn.PgConn().ExecParams(t.Context(), statement, [][]byte{[]byte("1")}, nil, nil, nil).Read().Err)
+				require.Equal(t, 2*index+1, getCallCount(), "parameter of %s", statement)
+				execute(t, conn, strings.ReplaceAll(statement, "$1", "'1'"))
+				require.Equal(t, 2*index+2, getCallCount(), "literal of %s", statement)
+			}
+		})
+	}
 }

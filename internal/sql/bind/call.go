@@ -160,8 +160,12 @@ func arrangeIntervalArguments(arguments []*tree.Expression, names []string) []*t
 
 func (b *Binder) newResolvedCall(function *builtin.Function, arguments []*tree.Expression) tree.Call {
 	converted := make([]*tree.Expression, len(arguments))
+	coerceArgument := b.coerceOperand
+	if function.Definition != nil { // A routine checks its own arguments.
+		coerceArgument = b.coerceUncheckedOperand
+	}
 	for index, argument := range arguments {
-		converted[index] = b.coerceOperand(b.refreshParameter(argument), function.Arguments[index])
+		converted[index] = coerceArgument(b.refreshParameter(argument), function.Arguments[index])
 	}
 	if function.Definition == nil && function.Result.HasDomain() && b.usesOldBinding() { // Its untyped arguments lack that modifier.
 		function = new(*function)

@@ -25,6 +25,14 @@ func (b *Binder) newDomainCheck(kind tree.ExpressionKind, e *tree.Expression, ta
 	return tree.NewExpression(tree.Expression{Kind: kind, Index: int(target.GetDeclaredOID()), Target: target, ValueType: target, Arguments: []*tree.Expression{e}})
 }
 
+// HasVolatileCheck reports whether the domain constraints of t can call a volatile function, so that they must not be repeated.
+func HasVolatileCheck(host Host, version *catalog.Catalog, t *types.Type) bool {
+	return version.TypeHasVolatileCall(t, func(name string) bool {
+		return builtin.HasVolatileOverload(name) ||
+			slices.ContainsFunc(host.FindSystemFunctions("", name), func(function *builtin.Function) bool { return function.Volatility == builtin.Volatile })
+	})
+}
+
 // mayBeInferred reports whether e is a client's parameter, which can take a domain from its context without a check.
 func (b *Binder) mayBeInferred(e *tree.Expression) bool {
 	return e.Kind == tree.ParameterKind && b.Variables == nil

@@ -92,16 +92,23 @@ func (b *Binder) refreshParameter(e *tree.Expression) *tree.Expression {
 	return e
 }
 
+// coerceOperand returns e as an argument of a built-in function. If e is untyped, it must pass the constraints of the domain of target.
+// Bind checks those of a parameter, unless they are volatile.
 func (b *Binder) coerceOperand(e *tree.Expression, target *types.Type) *tree.Expression {
+	converted := b.coerceUncheckedOperand(e, target)
+	if !e.IsUnknown() || !target.HasDomain() || e.IsNullConstant() || b.usesOldBinding() ||
+		e.Kind == tree.ParameterKind && b.InfersParameters && !HasVolatileCheck(b.host, b.Namespace.Catalog, target) {
+		return converted
+	}
+	return b.withDomainCheck(converted, target)
+}
+
+func (b *Binder) coerceUncheckedOperand(e *tree.Expression, target *types.Type) *tree.Expression {
 	if e.Kind == tree.ParameterKind && e.IsUnknown() && target.HasDomain() {
 		e = b.inferParameter(e, target)
 	}
 	if e.IsUnknown() && b.parsesAsDomain(target) {
-		converted := b.coerce(e, target, builtin.Implicit)
-		if e.IsNullConstant() || b.usesOldBinding() {
-			return converted
-		}
-		return b.withDomainCheck(converted, target)
+		return b.coerce(e, target, builtin.Implicit)
 	}
 	return b.coerce(e, target.WithModifier(types.NoModifier), builtin.Implicit)
 }

@@ -54,7 +54,12 @@ func (s *scope) bindWindowCall(syntax *ast.FuncCall, name string) *tree.Expressi
 		if syntax.AggFilter != nil || hasNamedArguments(names) {
 			panic(failure.NewUnsupported("FILTER or named notation for window function %s", name))
 		}
-		added.Call = s.newResolvedCall(failure.Must(builtin.ResolveFunction(name, tree.GetTypes(arguments), overloads...)), arguments)
+		function := failure.Must(builtin.ResolveFunction(name, tree.GetTypes(arguments), overloads...))
+		// An untyped default of lag or lead takes the domain of the first argument, which the resolution drops from an array.
+		if len(arguments) == 3 && arguments[2].IsUnknown() && arguments[0].ValueType.HasDomain() && !s.usesOldBinding() {
+			function.Arguments[2] = arguments[0].ValueType
+		}
+		added.Call = s.newResolvedCall(function, arguments)
 	} else {
 		if added.Call = inner.resolveCall(syntax, false); added.Function.NewAggregator == nil {
 			panic(failure.New(sqlerr.WrongObjectType, "OVER specified, but %s is not a window function nor an aggregate function", name))

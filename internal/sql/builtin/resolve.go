@@ -341,6 +341,8 @@ func (c candidate) instantiate(arguments []*sqlType) (*Function, error) {
 		case declared.Is(types.Any) && isUnknown:
 			resolved.Arguments[index] = types.Text
 		case (declared.Is(types.Any) || declared.Is(types.AnyRecord)) && !isUnknown:
+		case isUnknown && declared.Is(types.AnyEnum): // Any label of the enum can be compared with a value of its domain.
+			resolved.Arguments[index] = bindings.element.WithoutDomain()
 		case isUnknown && declared.IsPolymorphic():
 			if resolved.Arguments[index], err = c.withDomain(bindings, arguments).substitute(declared); err != nil {
 				return nil, err

@@ -33,6 +33,24 @@ func (c *Catalog) TypeHasVolatileAccess(t *types.Type) bool {
 	return false
 }
 
+// TypeHasVolatileCall reports whether the domain constraints of t can call a volatile function. isVolatileBuiltin decides for the
+// name of a function that is not in c.
+func (c *Catalog) TypeHasVolatileCall(t *types.Type, isVolatileBuiltin func(name string) bool) bool {
+	isVolatile := func(source any) bool {
+		switch source := source.(type) {
+		case *Function:
+			return source.Volatility == builtin.Volatile
+		case string:
+			identifiers, _ := parser.ListIdentifiers(source)
+			return c.MayRunDynamicSQL(source) || slices.ContainsFunc(identifiers, func(identifier parser.Identifier) bool {
+				return identifier.IsCall && isVolatileBuiltin(identifier.Name)
+			})
+		}
+		return false
+	}
+	return slices.ContainsFunc(c.appendNestedDomains(nil, t), func(domain any) bool { return slices.ContainsFunc(c.listReachableFrom(domain), isVolatile) })
+}
+
 // appendNestedDomains appends the domains of t, of its elements and of its fields. A row type is represented by its relation.
 func (c *Catalog) appendNestedDomains(sources []any, t *types.Type) []any {
 	if t.Domain != 0 {
@@ -83,8 +101,10 @@ func (c *Catalog) findVolatileAccess(source any) bool {
 }
 
 // ListReachable returns text, and the objects and texts that it can use other than through dynamic SQL.
-func (c *Catalog) ListReachable(text string) []any {
-	return listTransitively(text, func(source any) []any {
+func (c *Catalog) ListReachable(text string) []any { return c.listReachableFrom(text) }
+
+func (c *Catalog) listReachableFrom(root any) []any {
+	return listTransitively(root, func(source any) []any {
 		reached, _ := c.listReached(source)
 		return reached
 	})

@@ -5,6 +5,7 @@ import (
 
 	"spate/internal/base/collect"
 	"spate/internal/kv"
+	"spate/internal/sql/bind"
 	"spate/internal/sql/builtin"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/exec"
@@ -33,10 +34,10 @@ func withParameterChecks(declared []*types.Type, run exec.Step) exec.Step {
 }
 
 // compileParameterCheck returns Program.ParameterCheck for p. The execution of p can repeat a check, so that omits the domains
-// whose constraints have side effects.
+// whose constraints can call a volatile function.
 func (r *Runtime) compileParameterCheck(p *Program) (*Program, error) {
 	checkedTypes := collect.Map(p.ParameterTypes, func(t *types.Type) *types.Type {
-		if !t.HasDomain() && !t.HasDomainField() || p.namespace.Catalog.TypeHasVolatileAccess(t) {
+		if !t.HasDomain() && !t.HasDomainField() || bind.HasVolatileCheck(r, p.namespace.Catalog, t) {
 			return nil
 		}
 		return t

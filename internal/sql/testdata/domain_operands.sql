@@ -14,6 +14,11 @@ SELECT lag(price, 1, '-1') OVER () FROM seats
 SELECT lag(price, 1, '1') OVER () FROM seats
     SELECT 1: lag integer
     1
+SELECT (lead(prices, 1, '{-1}') OVER ())::text FROM seats
+    error 23514
+SELECT (lead(prices, 1, '{1}') OVER ())::text FROM seats
+    SELECT 1: lead text
+    {1}
 SELECT array_append(prices, '-1')::text FROM seats
     error 23514
 SELECT array_append(prices, '1')::text, array_append(prices, NULL)::text, array_position(prices, '3') FROM seats

@@ -6,7 +6,7 @@ Found by a comparison with PostgreSQL 18. `SELECT $1::positive` got BindComplete
 
 **Fix.** A statement with such parameters has a second, small program that checks them, and a node runs it when it binds them. In 36 contexts, a parameter took the domain in the same ones as in PostgreSQL.
 
-**Not changed.** The plan keeps its own checks, so a constraint can run twice. One that calls a routine with side effects therefore runs only in the plan.
+**Not changed.** The plan keeps its own checks, so a constraint can run twice. One that can call a volatile function therefore [runs only in the plan](../types/domain-check-of-parameter-runs-twice.md).
 
 **Cost.** One more check for each such parameter.
 

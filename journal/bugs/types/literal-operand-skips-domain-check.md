@@ -4,7 +4,8 @@ Found by a comparison with PostgreSQL 18. `lag(price, 1, '-1')`, `array_append(p
 
 **Cause.** `coerceOperand` gave an untyped literal the domain that a polymorphic argument had resolved to, but only a cast added the check.
 
-**Fix.** It adds the check too. Definitions from before 0.6.0 keep their results, and `NULL` stays accepted.
+**Fix.** It adds the check too. Definitions from before 0.6.0 keep their results, and `NULL` stays accepted. The first version missed the default of `lead(prices, 1, '{-1}')`, because the resolution of `anycompatible` drops the domain of an array's
+elements. That default now takes the type of the first argument; the result is still an array of the base type.
 
 **Cost.** A query that compares an array of a domain with an invalid literal now fails, as in PostgreSQL.
 

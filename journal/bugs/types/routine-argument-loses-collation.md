@@ -7,6 +7,10 @@ All supported collations sort alike, so only case and character classes outside 
 
 **Open.** A body per collation would change the keys of existing indexes and the values of generated columns that pass a `COLLATE "C"` column to a routine. Stored definitions would need
 the old rule and queries the new one, so such an index would no longer serve its own expression. [The same split for `citext`](citext-ignores-case-outside-search-path.md) had to be undone. Refusing the call would
-break every routine that only passes such a column on. No code was tried.
+break every routine that only passes such a column on.
+
+**Attempt.** A call outside an old definition passed its collation to the routine's string arguments, through the specialization that record arguments have. `upper($1)` then gave `é`. But a unique index on that routine from 0.5.0 still matched
+the query's expression: the row showed `é`, and neither `= 'é'` nor `= 'É'` found it. A PL/pgSQL variable that copied the argument also kept the default collation. A fix must rebuild such indexes or keep queries from using them, and would leave
+stored generated columns different from their expression. It was not kept.
 
 **Test.** `sql.TestKnownBugRoutineArgumentLosesCollation`.

@@ -1,0 +1,11 @@
+# A volatile domain check ran twice
+
+Found by an independent tester (a model), before any release had it. `INSERT ... VALUES ($1)` drew two values for a domain whose check calls `nextval`. So did a literal argument of a routine.
+
+**Cause.** [The check at Bind](../sessions/domain-parameter-fails-at-execute.md) omitted only the domains whose volatile routines use a table. [The check of a literal operand](literal-operand-skips-domain-check.md) also applied to routines, which check their arguments themselves.
+
+**Fix.** Bind omits every domain whose constraints can call a volatile function. The plan checks such a parameter where it is an operand of a built-in function, as in `lag(price, 1, $1)`. A routine's argument gets no second check.
+
+**Cost.** Such a parameter is not checked if no row uses it, as in 0.5.0.
+
+**Test.** `proxy.TestVolatileDomainCheckRunsOnce`.
