@@ -1,11 +1,14 @@
 package proxy_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 )
 
 // formatPipeline returns the messages that run statements, in the format of TestTranscripts.
@@ -50,6 +53,33 @@ func TestTransactionWithCommandIsReplayed(t *testing.T) {
 		for faultName, inject := range faults {
 			t.Run(requestName+"/"+faultName, func(t *testing.T) { assert.Equal(t, expected, runWithFault(t, inject)) })
 		}
+	}
+}
+
+func TestReplayedPipelineTakesSessionLockOnce(t *testing.T) {
+	for lockID, expectedCount := range map[int]int64{6: 2, 7: 1} { // The session already holds the lock 6.
+		runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
+			conn, other := p.connect(t), p.connect(t)
+			createSpreadTable(t, p, conn)
+			execute(t, conn, "CREATE SEQUENCE attempts; SELECT pg_advisory_lock(6)")
+			time.AfterFunc(time.Second, func() { execute(t, other, "UPDATE counters SET total = 7 WHERE id = 1") })
+			var pipeline pgconn.Batch
+			for _, statement := range []string{
+				"SELECT total, nextval('attempts') FROM counters WHERE id = 1", fmt.Sprintf("SELECT pg_advisory_lock(%d)", lockID),
+				"SHOW timezone", "SELECT pg_sleep(2)", "UPDATE counters SET total = total * 2 WHERE id = 1",
+			} {
+				pipeline.ExecParams(statement, nil, nil, nil, nil)
+			}
+			require.NoError(t, conn.PgConn().ExecBatch(t.Context(), &pipeline).Close())
+			require.Greater(t, queryInteger(t, conn, "SELECT currval('attempts')"), int64(1), "the pipeline must have been replayed")
+			assert.EqualValues(t, 14, queryInteger(t, conn, "SELECT total FROM counters WHERE id = 1"))
+
+			tryLock := fmt.Sprintf("SELECT pg_try_advisory_lock(%d)::int", lockID)
+			assert.Zero(t, queryInteger(t, other, tryLock))
+			unlock := fmt.Sprintf("SELECT count(*) FILTER (WHERE pg_advisory_unlock(%d + 0 * n)) FROM generate_series(1, 9) n", lockID)
+			assert.Equal(t, expectedCount, queryInteger(t, conn, unlock))
+			assert.EqualValues(t, 1, queryInteger(t, other, tryLock))
+		})
 	}
 }
 

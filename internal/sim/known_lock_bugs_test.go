@@ -133,3 +133,21 @@ func TestKnownBugClaimOrderedOutsideItsIndexConflictsWithLaterJob(t *testing.T) 
 		})
 	}
 }
+
+// Each condition rejects the locked row. See journal/bugs/locks/sorted-cursor-waits-for-rejected-row.md.
+func TestKnownBugSortedCursorWaitsForRowThatItRejects(t *testing.T) {
+	for condition, expectedState := range map[string]string{"stock >= 1": "", "id <> 2": "55P03", "stock + id > id": "55P03"} {
+		t.Run(condition, func(t *testing.T) {
+			runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+				declaration := "BEGIN; DECLARE claims CURSOR FOR SELECT id FROM items WHERE id IN (1, 2) AND " + condition + " ORDER BY rank FOR UPDATE"
+				holder := s.openSession("CREATE TABLE items (id int PRIMARY KEY, rank int, stock int); INSERT INTO items VALUES (1, 2, 1), (2, 1, 0)",
+					"BEGIN; SELECT FROM items WHERE id = 2 FOR UPDATE")
+				reader := s.openSession("SET lock_timeout = '2s'", declaration)
+				reader.requireSQLState(expectedState, "FETCH ALL claims")
+				reader.requireRows("ROLLBACK")
+				holder.requireRows("COMMIT")
+				require.Equal(t, "[1]", reader.requireRows(declaration+"; FETCH ALL claims"))
+			})
+		})
+	}
+}
