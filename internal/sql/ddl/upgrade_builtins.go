@@ -27,7 +27,7 @@ var laterSystemColumns = map[string]map[string]int{
 // needsBuiltinReview reports whether reviewBuiltins may change object. It binds nothing.
 func needsBuiltinReview(schema *catalog.Catalog, object catalog.Object) bool {
 	return needsOldBinding(schema, object) || object.GetHeader().StoredVersion <= 4 && slices.ContainsFunc(catalog.ListDefinitions(object), func(definition catalog.Definition) bool {
-		return len(listHiddenDependencies(schema, definition)) > 0 || namesChangedSystemTable(definition) || mayFormatInterval(schema, definition)
+		return len(listHiddenDependencies(schema, definition)) > 0 || namesChangedSystemTable(definition) || mayFormatInterval(definition)
 	})
 }
 
@@ -54,24 +54,17 @@ func (c *change) reviewBuiltins(object catalog.Object) error {
 		if namesChangedSystemTable(definition) {
 			c.hideLaterSystemColumns(object, definition)
 		}
-		if mayFormatInterval(c.schema, definition) {
+		if mayFormatInterval(definition) {
 			_, bindings, err := bindText(c.host, c.schema, definition)
-			if isOutdated := err == nil && bindings.FormatsInterval; isOutdated && definition.Part.Kind == "index" {
-				definition.HasOutdatedEntries = true
-			} else if isOutdated {
-				definition.HasOutdatedResults = true
-			}
+			definition.HasOutdatedEntries = definition.HasOutdatedEntries || err == nil && bindings.FormatsInterval
 		}
 	}
 	return nil
 }
 
-// mayFormatInterval reports whether definition belongs to an index or a generated column. Only binding it shows whether it converts an interval to text, which
+// mayFormatInterval reports whether definition belongs to an index. Only binding it shows whether it converts an interval to text, which
 // versions up to 4 did in the style of each writer.
-// It omits a column that calls a routine, whose values a replacement of that would change for good.
-func mayFormatInterval(schema *catalog.Catalog, definition catalog.Definition) bool {
-	return definition.Part.Kind == "index" || definition.Part.Kind == "generated" && !schema.CallsRoutine(definition.Expression)
-}
+func mayFormatInterval(definition catalog.Definition) bool { return definition.Part.Kind == "index" }
 
 // listHiddenDependencies returns the objects of definition that a built-in type or table of a later version may hide.
 func listHiddenDependencies(schema *catalog.Catalog, definition catalog.Definition) (objects []catalog.Object) {

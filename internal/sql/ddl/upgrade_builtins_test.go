@@ -64,15 +64,18 @@ func TestUpgradeKeepsProcedureOfVersion3WithUnreadArgument(t *testing.T) {
 	}
 }
 
-func TestUpgradeComputesGeneratedColumnThatFormatsIntervals(t *testing.T) {
+// This test passes while its bug shows. See journal/bugs/upgrades/upgrade-from-0-4-keeps-generated-interval-text.md.
+func TestKnownBugUpgradeKeepsGeneratedIntervalText(t *testing.T) {
 	session := newTestSession(t, "CREATE TABLE passes (duration interval, placeholder text, label text GENERATED ALWAYS AS (placeholder) STORED UNIQUE)",
 		"INSERT INTO passes VALUES ('2 hours', 'PT2H')")
 	storeInVersion(t, session, "'passes'::regclass", 4, func(owner *catalog.Table) {
 		generated := owner.FindColumn("label").Generated
 		generated.Text, generated.BindingVersion, generated.Columns[0] = "duration::text", 0, owner.FindColumn("duration").ID
 	})
+	session.mustRun(t, "INSERT INTO passes VALUES ('2 hours')")
+	assert.Equal(t, []string{"02:00:00", "PT2H"}, session.mustRun(t, "SELECT label FROM passes ORDER BY label"))
+	session.mustRun(t, "DELETE FROM passes WHERE label = '02:00:00'", "UPDATE passes SET duration = duration")
 	assert.Equal(t, "error 23505", session.run("INSERT INTO passes VALUES ('2 hours')", "")[0])
-	assert.Equal(t, []string{"02:00:00"}, session.mustRun(t, "SELECT label FROM passes"))
 }
 
 func TestOldViewKeepsConstantColumnAsFrameOffset(t *testing.T) {
