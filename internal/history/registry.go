@@ -149,10 +149,9 @@ func (k *Keeper) updateBranches(ctx context.Context) error {
 	return nil
 }
 
-// isBranchEmpty reports whether every object of a READY branch has been deleted, which ends its pins without a write. It checks that
-// only in a full store, or if the pins are unknown.
+// isBranchEmpty reports whether every object of a READY branch has been deleted, which ends its pins without a write.
 func (k *Keeper) isBranchEmpty(ctx context.Context, branch *Branch) (bool, error) {
-	if branch.State != Branch_READY || branch.IsBackup() || k.inheritedFiles[branch.Id] != nil && !k.Store.IsFull() {
+	if branch.State != Branch_READY || branch.IsBackup() {
 		return false, nil
 	} else if _, err := k.Store.Head(ctx, getInheritedFilesName(branch.Id)); !errors.Is(err, objstore.ErrNotFound) {
 		return false, err

@@ -161,6 +161,25 @@ func TestInterruptedBranchCommandsLeakNothing(t *testing.T) {
 	})
 }
 
+func TestBranchDeletionEndsAlthoughOnlyItsCommandFoundTheStoreFull(t *testing.T) {
+	runScenario(t, func(t *testing.T, s *scenario) {
+		s.mustCreateBranch("copy", history.Latest)
+		time.Sleep(20 * time.Second)
+		operator := s.NewProcess("operator")
+		s.AddStoreHook(func(process *Process, request memstore.Request) error {
+			if process == operator && request.Operation == objstore.OpPut && request.Phase == memstore.BeforeEffect {
+				return &objstore.ResponseError{StatusCode: http.StatusInsufficientStorage}
+			}
+			return nil
+		})
+		require.NoError(t, branch.Delete(s.ctx, objstore.NewReliable(operator.Store), "copy"))
+		time.Sleep(20 * time.Second)
+		branches, err := branch.List(s.ctx, s.Store)
+		require.NoError(t, err)
+		require.Empty(t, branches)
+	})
+}
+
 func TestBranchCreationReportsItsCause(t *testing.T) {
 	runScenarioWithHistory(t, 2*time.Minute, func(t *testing.T, s *scenario) {
 		s.writeForDuration(0, 12*time.Second)

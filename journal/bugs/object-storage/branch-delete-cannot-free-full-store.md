@@ -12,7 +12,7 @@ The command deletes those objects if the challenge has passed, or if the branch 
 
 **Rejected.** Deleting a padding object to make room for the challenge: a store that counts its usage late is further above its quota than any padding, and the parent's logs take the room first.
 
-**Cost.** One request per branch and cycle while the store is full.
+**Cost.** One request per branch and cycle.
 
 **Test.** `sim.TestBranchDeletionFreesFullStore`, with and without a reserve, whose store stays full until the parent's files are deleted; in 0.5.0, any deletion made room in it. `sim.TestBranchIsNotDeletedWithoutChallenge`.
 
