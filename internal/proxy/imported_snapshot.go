@@ -5,6 +5,7 @@ import (
 
 	"spate/internal/protocol"
 	"spate/internal/protocol/settings"
+	"spate/internal/sql/catalog"
 	"spate/internal/sql/pgcatalog"
 	"spate/internal/sql/sqlerr"
 )
@@ -33,6 +34,9 @@ func (c *client) importSnapshot(id string) error {
 	if err != nil {
 		return err
 	}
-	c.transaction.importedSnapshot = &protocol.Snapshot{Timestamp: snapshot.Timestamp, CatalogHash: snapshot.CatalogHash, IsGlobal: true, IsImported: true}
+	c.transaction.importedSnapshot = &protocol.Snapshot{Timestamp: snapshot.Timestamp, CatalogHash: snapshot.PermanentHash, IsGlobal: true, IsImported: true}
+	if name, _ := c.settings.Current.Get(catalog.TemporarySchemaSetting); name != "" {
+		c.transaction.importedSnapshot.CatalogHash = snapshot.FullHash
+	}
 	return c.settings.Set(settings.TransactionReadOnly, "on", true)
 }

@@ -87,6 +87,20 @@ func TestSnapshotIsImportedAfterChangesOfTemporaryObjectsOnly(t *testing.T) {
 	})
 }
 
+func TestImporterWithTemporaryTablesNeedsTheWholeCatalogOfTheExport(t *testing.T) {
+	runWithStream(t, Options{NodeCount: 2, HistoryPeriod: history.DefaultPeriod}, func(f *streamFixture) {
+		const query = "SELECT count(*) FROM selection WHERE id = 7"
+		exporter, importer := f.connect(""), f.connect("")
+		f.requireState(importer, "CREATE TEMP TABLE selection AS SELECT id FROM generate_series(1, 100) id", "")
+		f.requireState(exporter, "BEGIN READ ONLY", "")
+		start := "BEGIN; SET TRANSACTION SNAPSHOT '" + f.queryValue(exporter, "SELECT pg_export_snapshot()") + "'"
+		f.requireState(importer, start, "")
+		require.Equal(f, "1", f.queryValue(importer, query))
+		f.requireState(importer, "COMMIT; CREATE INDEX ON selection (id)", "")
+		f.requireState(importer, start+"; "+query, "40001")
+	})
+}
+
 func TestImportedSnapshotContinuesAfterItsFirstQueryHasRunAgain(t *testing.T) {
 	markParallel(t)
 	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {

@@ -9,19 +9,24 @@ import (
 	"spate/internal/sql/sqlerr"
 )
 
+// ExportedSnapshot is the contents of a snapshot's ID.
+type ExportedSnapshot struct {
+	// PermanentHash and FullHash are the results of catalog.Catalog.HashObjects without and with the temporary objects.
+	Timestamp, PermanentHash, FullHash uint64
+}
+
 // formatSnapshotID returns the argument of SET TRANSACTION SNAPSHOT for a global snapshot. Its signature keeps a role from
 // combining the current catalog, and so its current privileges, with an earlier timestamp.
-func formatSnapshotID(snapshot kv.FixedSnapshot, key []byte) string {
+func formatSnapshotID(snapshot ExportedSnapshot, key []byte) string {
 	const signatureBytes = 12
-	contents, signer := fmt.Sprintf("%016X-%016X", snapshot.Timestamp, snapshot.CatalogHash), hmac.New(sha256.New, key)
+	contents, signer := fmt.Sprintf("%016X-%016X-%016X", snapshot.Timestamp, snapshot.PermanentHash, snapshot.FullHash), hmac.New(sha256.New, key)
 	signer.Write([]byte(contents))
 	return fmt.Sprintf("%s-%X", contents, signer.Sum(nil)[:signatureBytes])
 }
 
 // ParseSnapshotID refuses an ID that the cluster whose signing key readKey returns has not exported.
-func ParseSnapshotID(id string, readKey func() ([]byte, error)) (snapshot kv.FixedSnapshot, err error) {
-	snapshot.IsGlobal = true
-	if _, err := fmt.Sscanf(id, "%X-%X", &snapshot.Timestamp, &snapshot.CatalogHash); err != nil {
+func ParseSnapshotID(id string, readKey func() ([]byte, error)) (snapshot ExportedSnapshot, err error) {
+	if fieldCount, _ := fmt.Sscanf(id, "%X-%X-%X", &snapshot.Timestamp, &snapshot.PermanentHash, &snapshot.FullHash); fieldCount < 2 {
 		return snapshot, sqlerr.New(sqlerr.InvalidParameterValue, `invalid snapshot identifier: "%s"`, id)
 	}
 	key, err := readKey()
@@ -54,6 +59,5 @@ func (c call) exportSnapshot() any {
 	if err != nil {
 		return err
 	}
-	snapshot.CatalogHash = schema.HashPermanentObjects()
-	return formatSnapshotID(snapshot, key)
+	return formatSnapshotID(ExportedSnapshot{snapshot.Timestamp, schema.HashObjects(false), schema.HashObjects(true)}, key)
 }

@@ -8,6 +8,6 @@ Found by an independent tester (a model). While any session created temporary ta
 
 **Rejected.** Giving the importer the catalog of the snapshot, which would also admit permanent changes: the validation of a transaction's catalog, and the compaction of dropped indexes, assume that it starts with the latest.
 
-**Cost.** An importer that has truncated or rewritten its own temporary table since the export finds it empty, as in PostgreSQL.
+**Cost.** It does not help an importer that [has a temporary schema itself](imported-snapshot-reads-empty-temporary-index.md).
 
 **Test.** `sim.TestSnapshotIsImportedAfterChangesOfTemporaryObjectsOnly`.
