@@ -99,9 +99,6 @@ func (c *tableChanges) visitKeys(ctx context.Context, batch [][]byte, visit func
 				return err
 			}
 			return c.rows.visitRows(ctx, [][]byte{[]byte(oldKey)}, c.commit-1, func(_ int, oldValue []byte) error {
-				if c.steps != nil { // They have given the row its new key.
-					return c.visitRow(ctx, key, oldValue, key, newValue, visit)
-				}
 				return c.visitRow(ctx, []byte(oldKey), oldValue, key, newValue, visit)
 			})
 		})

@@ -13,15 +13,7 @@ import (
 
 // keyUpdates relates the primary keys of the rows that exist both before and after a transaction, under different keys. It is empty
 // if the stream has those as deletes and inserts. See table.KeyUpdateIndex.
-type keyUpdates struct {
-	oldKeys, newKeys map[string]string
-	// steps is nil unless rows exchange keys, which no order of one update per row can send. It then has each update of the key of a row
-	// that exists before and after, and a stream sends those first.
-	steps []keyStep
-}
-
-// keyStep is one update of the row that had firstKey before the transaction.
-type keyStep struct{ firstKey, source, destination string }
+type keyUpdates struct{ oldKeys, newKeys map[string]string }
 
 // getNewKey returns the key after the transaction of the row that had oldKey.
 func (u keyUpdates) getNewKey(oldKey string) string {
@@ -55,16 +47,16 @@ func (s *stream) loadKeyUpdates(ctx context.Context, parts []nodestate.Changes, 
 	})
 	for _, changes := range tables {
 		if err == nil && needsUpdates(changes) {
-			err = changes.setKeyUpdates(ctx, halves[changes.index.ID])
+			err = changes.setKeyUpdates(ctx, composeKeyUpdates(halves[changes.index.ID]))
 		}
 	}
 	return err
 }
 
 // composeKeyUpdates maps the last key of each updated row to its first one.
-func composeKeyUpdates(halves []table.KeyUpdateHalf) (oldKeys map[string]string, steps []keyStep) {
+func composeKeyUpdates(halves []table.KeyUpdateHalf) map[string]string {
 	slices.SortFunc(halves, func(a, b table.KeyUpdateHalf) int { return bytes.Compare(a.Order, b.Order) })
-	oldKeys = map[string]string{} // An empty value marks a key whose first row has left it, so that any row there now is new.
+	oldKeys := map[string]string{} // An empty value marks a key whose first row has left it, so that any row there now is new.
 	for update := range slices.Chunk(halves, 2) {
 		source, destination := string(update[0].RowKey), string(update[1].RowKey)
 		first, isKnown := oldKeys[source]
@@ -72,15 +64,13 @@ func composeKeyUpdates(halves []table.KeyUpdateHalf) (oldKeys map[string]string,
 			first = source
 		}
 		oldKeys[source], oldKeys[destination] = "", first
-		steps = append(steps, keyStep{first, source, destination})
 	}
 	maps.DeleteFunc(oldKeys, func(_, oldKey string) bool { return oldKey == "" })
-	return oldKeys, steps
+	return oldKeys
 }
 
-// setKeyUpdates omits the rows that the transaction has inserted or deleted.
-func (c *tableChanges) setKeyUpdates(ctx context.Context, halves []table.KeyUpdateHalf) error {
-	oldKeys, steps := composeKeyUpdates(halves)
+// setKeyUpdates takes the result of composeKeyUpdates, and omits the rows that the transaction has inserted or deleted.
+func (c *tableChanges) setKeyUpdates(ctx context.Context, oldKeys map[string]string) error {
 	c.oldKeys, c.newKeys = oldKeys, map[string]string{}
 	for chunk := range slices.Chunk(slices.Sorted(maps.Keys(oldKeys)), maxBatchRows) {
 		var oldBatch, newBatch [][]byte
@@ -102,44 +92,19 @@ func (c *tableChanges) setKeyUpdates(ctx context.Context, halves []table.KeyUpda
 	for newKey, oldKey := range oldKeys {
 		c.newKeys[oldKey] = newKey
 	}
-	steps = slices.DeleteFunc(steps, func(step keyStep) bool { return c.newKeys[step.firstKey] == "" })
-	for _, pairs := range []map[string]string{c.oldKeys, c.newKeys} {
-		maps.DeleteFunc(pairs, func(key, other string) bool { return key == other })
-	}
-	if !c.hasCycle() {
-		return nil
-	}
-	c.steps = steps
-	index, hasAllKeys := 0, true
-	err := c.visitSteps(ctx, func(change rowChange) error {
-		hasAllKeys = hasAllKeys && string(table.AppendPrimaryKey(nil, c.table, change.newRow)) == steps[index].destination
-		index++
-		return nil
-	})
-	if !hasAllKeys { // The value of a type such as numeric is stored in the row, so a temporary key does not tell it.
-		c.steps = nil
-	}
-	return err
+	c.omitCycles()
+	return nil
 }
 
-// hasCycle reports whether some updates are in no chain that ends at a key which no other row has left.
-func (u keyUpdates) hasCycle() bool {
-	chainedCount := 0
+// omitCycles removes the rows that exchange their keys, which no order of one update per row can send. A stream then updates the row
+// at each of those keys to its final values. The other rows form chains that end at a key which no row has left.
+func (u keyUpdates) omitCycles() {
+	isChained := map[string]bool{}
 	for newKey, oldKey := range u.oldKeys {
 		for hasArrived := u.newKeys[newKey] == ""; hasArrived; oldKey, hasArrived = u.oldKeys[oldKey] {
-			chainedCount++
+			isChained[oldKey] = true
 		}
 	}
-	return chainedCount < len(u.oldKeys)
-}
-
-// visitSteps passes each of c.steps as an update in which the other columns keep their old values.
-func (c *tableChanges) visitSteps(ctx context.Context, visit func(rowChange) error) (err error) {
-	for index := 0; err == nil && index < len(c.steps); index++ {
-		step := c.steps[index]
-		err = c.rows.visitRows(ctx, [][]byte{[]byte(step.firstKey)}, c.commit-1, func(_ int, value []byte) error {
-			return c.visitRow(ctx, []byte(step.source), value, []byte(step.destination), value, visit)
-		})
-	}
-	return err
+	maps.DeleteFunc(u.oldKeys, func(_, oldKey string) bool { return !isChained[oldKey] })
+	maps.DeleteFunc(u.newKeys, func(oldKey, _ string) bool { return !isChained[oldKey] })
 }

@@ -296,7 +296,7 @@ func (s *stream) encodeTransaction(ctx context.Context, parts []nodestate.Change
 		} else if err = s.orderUpdates(ctx, plans[index], parts); err != nil {
 			return err
 		}
-		if maxMessageCount += 2*plans[index].changeCount + uint64(len(changes.steps)); changes.isTruncated && changes.operations&catalog.PublishesTruncate != 0 {
+		if maxMessageCount += 2 * plans[index].changeCount; changes.isTruncated && changes.operations&catalog.PublishesTruncate != 0 {
 			truncated = append(truncated, changes.relation)
 		}
 	}
@@ -324,7 +324,7 @@ func (s *stream) encodeChanges(ctx context.Context, plan *tablePlan, operation c
 	if plan.present&plan.operations&operation == 0 {
 		return nil
 	}
-	encode := func(change rowChange) error {
+	return plan.visitInDependencyOrder(ctx, func(change rowChange) error {
 		if plan.getOperations(change)&operation != 0 {
 			s.encoder.appendChange(plan.tableChanges, operation, change)
 		}
@@ -332,11 +332,5 @@ func (s *stream) encodeChanges(ctx context.Context, plan *tablePlan, operation c
 			return s.flushMessages()
 		}
 		return nil
-	}
-	if operation == catalog.PublishesUpdate {
-		if err := plan.visitSteps(ctx, encode); err != nil {
-			return err
-		}
-	}
-	return plan.visitInDependencyOrder(ctx, encode)
+	})
 }

@@ -32,7 +32,7 @@ func (s *stream) orderUpdates(ctx context.Context, plan *tablePlan, parts []node
 		return nil
 	}
 	for key := range plan.oldKeys {
-		if predecessor, hasLeft := plan.newKeys[key]; hasLeft && plan.steps == nil {
+		if predecessor, hasLeft := plan.newKeys[key]; hasLeft {
 			plan.predecessors[key] = []string{predecessor}
 		}
 	}

@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -43,8 +44,7 @@ func TestStreamWithoutDeletesHasAKeyUpdateAsAnUpdate(t *testing.T) {
 			},
 			{
 				"insert, update", "UPDATE loads SET id = -id; UPDATE loads SET id = 7 + id",
-				"U loads (id=3) (amount=1 id=-3), U loads (id=4) (amount=2 id=-4), U loads (id=-4) (amount=2 id=3), U loads (id=-3) (amount=1 id=4), " +
-					"U loads (amount=2 id=3), U loads (amount=1 id=4)",
+				"U loads (amount=2 id=3), U loads (amount=1 id=4)",
 			},
 			{
 				"insert, update", "UPDATE loads SET id = 5 WHERE id = 3; INSERT INTO loads VALUES (3, 3); UPDATE loads SET id = 6 WHERE id = 3",
@@ -86,20 +86,59 @@ func TestStreamWithoutDeletesReplacesNoRow(t *testing.T) {
 	})
 }
 
+// keyedRow holds the id and the label of a row of items.
+type keyedRow [2]int
+
+// hasValidOrder reports whether some order of one update per row turns before into after without a duplicate. Rows that exchange their
+// ids are updated in place.
+func hasValidOrder(before, after []keyedRow) bool {
+	current, final := slices.Clone(before), slices.Clone(after)
+	for index := range before {
+		holder := index
+		for range before {
+			if holder = slices.IndexFunc(before, func(row keyedRow) bool { return row[0] == after[holder][0] }); holder < 0 {
+				break
+			} else if holder == index {
+				final[index] = after[slices.IndexFunc(after, func(row keyedRow) bool { return row[0] == before[index][0] })]
+			}
+		}
+	}
+	for range len(before) {
+		for index, row := range final {
+			if !slices.ContainsFunc(slices.Concat(current[:index], current[index+1:]), func(other keyedRow) bool { return other[0] == row[0] || other[1] == row[1] }) {
+				current[index] = row
+			}
+		}
+	}
+	return slices.Equal(current, final)
+}
+
+// Every transaction updates loads. It updates items, which has a unique column, unless that would be the known bug below.
 func TestStreamWithoutDeletesFollowsRandomUpdatesOfKeys(t *testing.T) {
 	const valueCount = 8
 	runWithStream(t, Options{NodeCount: 2, HistoryPeriod: history.DefaultPeriod}, func(f *streamFixture) {
-		f.readChanges("DELETE FROM items WHERE id > 4")
+		f.readChanges("DELETE FROM items WHERE id > 4; INSERT INTO loads SELECT id, 100 * id FROM items")
 		f.publishOnly("insert, update")
-		random := rand.New(rand.NewPCG(1, 2))
+		random, rows, itemScriptCount := rand.New(rand.NewPCG(1, 2)), []keyedRow{{0, 0}, {1, 1}, {2, 2}, {3, 3}, {4, 4}}, 0
 		for range 60 {
-			var script strings.Builder
+			var loadScript, itemScript strings.Builder
+			updated := slices.Clone(rows)
 			for range random.IntN(40) {
-				fmt.Fprintf(&script, "UPDATE items SET id = %[1]d, amount = amount + 1 WHERE id = %[2]d AND NOT EXISTS (SELECT FROM items WHERE id = %[1]d); ",
-					random.IntN(valueCount), random.IntN(valueCount))
+				column, value, index := random.IntN(2), random.IntN(valueCount), random.IntN(len(rows))
+				fmt.Fprintf(&loadScript, "UPDATE loads SET id = %[1]d, amount = amount + 1 WHERE id = %[2]d AND NOT EXISTS (SELECT FROM loads WHERE id = %[1]d); ",
+					value, random.IntN(valueCount))
+				if !slices.ContainsFunc(updated, func(row keyedRow) bool { return row[column] == value }) {
+					fmt.Fprintf(&itemScript, "UPDATE items SET %s = %d, amount = amount + 1 WHERE id = %d; ", []string{"id", "label"}[column], value, updated[index][0])
+					updated[index][column] = value
+				}
 			}
-			f.admin.mustRunScript(script.String() + "UPDATE items SET amount = amount + 1 WHERE id = 0")
+			if hasValidOrder(rows, updated) {
+				loadScript.WriteString(itemScript.String())
+				rows, itemScriptCount = updated, itemScriptCount+1
+			}
+			f.admin.mustRunScript(loadScript.String() + "UPDATE items SET amount = amount + 1 WHERE id = 0")
 		}
+		require.Greater(f, itemScriptCount, 20)
 		require.NoError(f, f.catchUp(f.T, f.admin))
 		f.requireEqualTables(f.T, f.admin)
 	})
@@ -107,19 +146,27 @@ func TestStreamWithoutDeletesFollowsRandomUpdatesOfKeys(t *testing.T) {
 
 // See journal/bugs/backup-and-replication/stream-without-deletes-misorders-unique-updates.md.
 func TestKnownBugStreamWithoutDeletesCannotExchangeUniqueValues(t *testing.T) {
-	runWithStream(t, Options{NodeCount: 1, HistoryPeriod: history.DefaultPeriod}, func(f *streamFixture) {
-		f.publishOnly("insert, update")
-		f.admin.mustRunScript("UPDATE items SET label = -label WHERE id IN (1, 2); UPDATE items SET label = 3 + label WHERE id IN (1, 2)")
-		require.ErrorContains(f, f.catchUp(f.T, f.admin), "is a duplicate")
-	})
+	for _, column := range []string{"label", "id"} { // Updates in place exchange the labels of rows that exchange their ids.
+		runWithStream(t, Options{NodeCount: 1, HistoryPeriod: history.DefaultPeriod}, func(f *streamFixture) {
+			f.publishOnly("insert, update")
+			f.admin.mustRunScript(fmt.Sprintf("UPDATE items SET %[1]s = -%[1]s WHERE id IN (1, 2); UPDATE items SET %[1]s = 3 + %[1]s WHERE %[1]s < 0", column))
+			require.ErrorContains(f, f.catchUp(f.T, f.admin), "is a duplicate")
+		})
+	}
 }
 
-// See journal/bugs/backup-and-replication/exchange-sends-unpublished-delete.md.
-func TestKnownBugStreamWithoutDeletesCannotExchangeNumericKeys(t *testing.T) {
+// The key of an index does not hold the values of these types.
+func TestStreamWithoutDeletesHasAnExchangeOfKeysAsUpdatesInPlace(t *testing.T) {
 	runWithStream(t, Options{NodeCount: 1, HistoryPeriod: history.DefaultPeriod}, func(f *streamFixture) {
-		f.readChanges("ALTER TABLE loads ALTER id TYPE numeric; INSERT INTO loads VALUES (1, 1), (2, 2)")
 		f.publishOnly("insert, update")
-		f.admin.mustRunScript("UPDATE loads SET id = -id; UPDATE loads SET id = 3 + id")
-		require.ErrorContains(f, f.catchUp(f.T, f.admin), "is a duplicate")
+		for index, keyType := range []string{"numeric", "char(1)", "float8"} {
+			name := fmt.Sprint("seats", index)
+			f.Tables[name] = &pgoutputtest.Table{KeyColumns: []string{"id"}}
+			f.readChanges(fmt.Sprintf(`CREATE TABLE %[1]s (id %[2]s PRIMARY KEY, holder text); ALTER PUBLICATION changes ADD TABLE %[1]s;
+				INSERT INTO %[1]s VALUES ('1', 'a'), ('2', 'b'), ('3', 'c')`, name, keyType))
+			require.Equal(f, []string{fmt.Sprintf("U %[1]s (holder=b id=1), U %[1]s (holder=a id=2), U %[1]s (id=3) (holder=c id=4)", name)}, f.readChanges(fmt.Sprintf(
+				`UPDATE %[1]s SET id = '0' WHERE holder = 'a'; UPDATE %[1]s SET id = '1' WHERE holder = 'b'; UPDATE %[1]s SET id = '2' WHERE holder = 'a';
+				UPDATE %[1]s SET id = '4' WHERE holder = 'c'`, name)))
+		}
 	})
 }

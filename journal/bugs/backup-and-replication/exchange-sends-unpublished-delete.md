@@ -5,8 +5,8 @@ A Spate subscriber that published the table again passed the update on without t
 
 **Cause.** A cycle was broken by a delete and an insert of one row. That turned a visible stop of some consumers into a silent loss for others.
 
-**Fix.** The attempt is undone. For primary keys the log has the temporary ones, so a transaction whose rows exchange them is sent as each update of a key in its order, and then the net updates.
+**Fix.** The attempt is undone. An exchange of primary keys is sent as updates in place, after a replay of its temporary keys [had failed too](key-exchange-streams-row-that-never-existed.md).
 
-**Cost.** Such a transaction has several messages per row. An exchange of unique values stops a consumer with that index again, and so does one of primary keys whose values the key does not hold, such as `numeric` (`TestKnownBugStreamWithoutDeletesCannotExchangeNumericKeys`).
+**Cost.** An exchange of unique values stops a consumer with that index again.
 
 **Test.** `TestStreamWithoutDeletesReplacesNoRow`, `TestStreamWithoutDeletesFollowsRandomUpdatesOfKeys`, `TestSubscriptionPassesAKeyUpdateOnToAPublicationWithoutDeletes`.
