@@ -14,8 +14,7 @@ A tester found two regressions of the first fix. It forced the default style on 
 applications whose sessions all use `iso_8601` (immutable-routine-index-misses-rows-in-iso-style, upgrade-keeps-iso-interval-index-entries). A routine now has the style of
 its session, as in PostgreSQL. And `ON CONFLICT` did not match the old index (upgrade-breaks-on-conflict-on-interval-text).
 
-Another tester saw that a generated column kept the text of `iso_8601` while new rows got the default style, so a unique one accepted duplicates. The upgrade now computes it again, unless it calls a routine, which
-may have been replaced (`ddl.TestUpgradeComputesGeneratedColumnThatFormatsIntervals`).
+A generated column [keeps the text that it has stored](../upgrades/upgrade-from-0-4-keeps-generated-interval-text.md).
 
 **Open.** A dump of an existing definition has the conversion, and gets 42P17 at its restore; printing it now gives a warning (`ddl.TestDumpWarnsOfOldDefinitionThatRestoreRefuses`).
 `TestKnownBugOldArrayCastIsDumpedButNotRestored` shows it. No printed form can help: each built-in way from an array to its text (`array_out`, `array_to_string`, `to_json`, `format`) is stable in PostgreSQL,
