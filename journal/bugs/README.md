@@ -21,13 +21,16 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [The manual's cut-over left a restarted sequence at its start](backup-and-replication/cut-over-skips-restarted-sequence.md)
 - fixed: [DROP SUBSCRIPTION in a restored dump dropped the slot of its original](backup-and-replication/drop-subscription-destroys-slot-of-other-subscriber.md)
 - fixed: [A dropped slot kept streaming on a MinIO with one drive](backup-and-replication/dropped-slot-keeps-streaming-on-single-drive-minio.md)
-- **partly fixed**: [An exchange of keys sent a delete that the publication excluded](backup-and-replication/exchange-sends-unpublished-delete.md)
+- fixed: [An exchange of keys sent a delete that the publication excluded](backup-and-replication/exchange-sends-unpublished-delete.md)
 - fixed: [pg_export_snapshot moved the snapshot of its transaction](backup-and-replication/export-snapshot-moves-snapshot-of-open-cursor.md)
 - fixed: [A branch started after a failed deletion, and its parent deleted it while it ran](backup-and-replication/failed-branch-delete-leaves-startable-branch.md)
 - **open**: [The first of two rewrites stops a subscriber that has made both](backup-and-replication/first-of-two-rewrites-sends-old-type.md)
 - fixed: [A rerun under an imported snapshot left the transaction marked as lost](backup-and-replication/imported-snapshot-fails-after-successful-rerun.md)
+- fixed: [An imported snapshot read an empty index of a temporary table](backup-and-replication/imported-snapshot-reads-empty-temporary-index.md)
 - fixed: [Two interrupted restores could not continue](backup-and-replication/interrupted-restore-cannot-continue.md)
 - fixed: [SET TRANSACTION SNAPSHOT accepted an ID that nobody had exported](backup-and-replication/invented-snapshot-reads-erased-rows.md)
+- fixed: [An exchange of char(n), numeric or float8 keys stopped every consumer](backup-and-replication/key-exchange-stops-consumer-for-other-types.md)
+- fixed: [An exchange of primary keys streamed a row that never existed](backup-and-replication/key-exchange-streams-row-that-never-existed.md)
 - fixed: [A lost checkpoint failed the creation of a branch at every earlier instant](backup-and-replication/lost-object-of-present-fails-earlier-branch.md)
 - fixed: [DROP EXPRESSION passed the check of an exchange of names](backup-and-replication/name-swap-after-drop-expression-truncates-other-table.md)
 - fixed: [A new primary key hid an update to a column's default](backup-and-replication/new-key-omits-update-to-default.md)
@@ -145,7 +148,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A seal outlasted overlapping faults](cluster/seal-outlasts-overlapping-faults.md)
 - fixed: [One client that gave up delayed the retries of a closed loop](cluster/shedding-starves-retries-on-held-connections.md)
 - fixed: [A cluster whose nodes took over a minute to start never got one](cluster/slow-node-start-never-completes.md)
-- fixed: [A node without storage was never replaced while the store was slow](cluster/slow-store-never-replaces-cut-off-node.md)
+- **partly fixed**: [A node without storage was never replaced while the store was slow](cluster/slow-store-never-replaces-cut-off-node.md)
 - fixed: [`spate_split` waited for its own transaction](cluster/split-after-bulk-write-never-returns.md)
 - fixed: [spate_split gave XX000 for a key over 4 KiB](cluster/split-with-long-key-gives-internal-error.md)
 - fixed: [`--spread` of a uuid key spread an empty range](cluster/spread-of-uuid-key-does-nothing.md)
@@ -284,7 +287,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [FOR UPDATE returned a row that its own WITH query had changed](locks/lock-returns-row-changed-by-with-query.md)
 - fixed: [LOCK TABLE admitted FOR UPDATE through a node that joined later](locks/lock-table-admits-for-update-through-new-node.md)
 - fixed: [lock_timeout failed a plain SELECT](locks/lock-timeout-fails-plain-select.md)
-- fixed: [Writers with a short lock_timeout starved a retry](locks/lock-timeout-of-writers-starves-retry.md)
+- **partly fixed**: [Writers with a short lock_timeout starved a retry](locks/lock-timeout-of-writers-starves-retry.md)
 - fixed: [A waiter past its lock timeout spun on an undone reservation](locks/lock-timeout-spins-on-undone-reservation.md)
 - fixed: [lock_timeout summed the waits for several holders of FOR KEY SHARE](locks/lock-timeout-sums-key-share-holders.md)
 - fixed: [A failed check of advisory locks restarted an open transaction from its start](locks/lock-verification-restarts-whole-transaction.md)
@@ -301,7 +304,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [Rejected rows stayed locked after an interrupted parallel round](locks/parallel-lock-round-keeps-rejected-rows.md)
 - fixed: [A plain SELECT waited without bound](locks/plain-read-hangs-behind-waiter-of-idle-transaction.md)
 - fixed: [Retried range readers starved an older writer](locks/range-readers-overtake-older-writer.md)
-- fixed: [A read copy made lock_timeout fail a write](locks/read-copy-counts-as-requested-lock.md)
+- **partly fixed**: [A read copy made lock_timeout fail a write](locks/read-copy-counts-as-requested-lock.md)
 - fixed: [Deadlock victims that reconnect starve the oldest transaction](locks/reconnecting-victims-starve-oldest-transaction.md)
 - **open**: [An insert that must wait for its parent's holder can abort that holder](locks/refused-insert-aborts-holder-of-parent.md)
 - fixed: [A row that FOR SHARE rejects stayed locked after FOR KEY SHARE](locks/rejected-row-keeps-upgraded-shared-lock.md)
@@ -335,6 +338,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [SKIP LOCKED permitted write skew on serial IDs from 65,536](locks/skip-locked-shard-probe-write-skew.md)
 - **partly fixed**: [A SKIP LOCKED scan that skipped nothing was not serializable](locks/skip-locked-write-skew.md)
 - fixed: [A slow reader blocked `pg_try_advisory_lock_shared`](locks/slow-reader-blocks-try-advisory-lock.md)
+- **open**: [A sorted locking cursor waits for a row that its conditions reject](locks/sorted-cursor-waits-for-rejected-row.md)
 - fixed: [A cursor over a sorted list of keys got 40001 after a change of a tested column](locks/sorted-key-cursor-fails-after-lock-wait.md)
 - fixed: [An update of an unfetched row failed a cursor over a sorted list of keys](locks/sorted-key-list-cursor-fails-after-update-of-unfetched-row.md)
 - fixed: [A rollback dropped a spilled catalog lock, and a committed table was overwritten](locks/spilled-catalog-lock-lost-at-rollback.md)
@@ -386,10 +390,11 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 ## object-storage
 
 - fixed: [A store that became full during a backup stayed full](object-storage/backup-pin-keeps-store-full.md)
-- fixed: [In a full store, deleting a branch destroyed it but kept its pins](object-storage/branch-delete-cannot-free-full-store.md)
+- **partly fixed**: [In a full store, deleting a branch destroyed it but kept its pins](object-storage/branch-delete-cannot-free-full-store.md)
 - fixed: [The files of a canceled load kept the store full for good](object-storage/canceled-load-keeps-store-full.md)
 - **partly fixed**: [CREATE INDEX CONCURRENTLY filled the store for good](object-storage/concurrent-index-keeps-store-full.md)
 - fixed: [CREATE INDEX CONCURRENTLY still filled a nearly full store](object-storage/concurrent-index-overshoots-space-guard.md)
+- fixed: [A deleted branch stayed registered if the bucket got space soon](object-storage/deleted-branch-stays-after-quota-is-raised.md)
 - fixed: [Under a write rate limit, log slots were not deleted](object-storage/deletes-starve-under-throttling.md)
 - fixed: [An expiry rule for large objects went unnoticed](object-storage/expiry-rule-with-size-filter-unnoticed.md)
 - fixed: [One transient error hid a lifecycle rule that deletes the data](object-storage/failed-lifecycle-request-accepts-expiry-rule.md)
@@ -557,7 +562,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [public.excluded.hits was ambiguous in an upsert](queries/qualified-table-named-excluded-is-ambiguous.md)
 - fixed: [A correlated ORDER BY random() LIMIT returned a row twice, or never ended](queries/random-order-limit-repeats-rows.md)
 - fixed: [Differences from PostgreSQL in SQL that are kept](queries/remaining-sql-differences.md)
-- fixed: [A rename in the body of a loop gave 55006](queries/rename-under-loop-gives-55006.md)
+- **partly fixed**: [A rename in the body of a loop gave 55006](queries/rename-under-loop-gives-55006.md)
 - fixed: [A repeated subquery was no key](queries/repeated-subquery-key-rejected.md)
 - fixed: [`OPEN` and loops over queries read ahead of their routine](queries/routine-cursors-read-ahead.md)
 - fixed: [A BEFORE trigger received a row that the statement's routines had already changed](queries/routine-rewrite-skips-27000.md)
@@ -568,7 +573,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [An upsert or a locking clause used a row that its own routine had changed](queries/statement-reaches-row-of-own-routine.md)
 - fixed: [A query saw the system-table rows that its own loop or routines created](queries/system-table-shows-later-objects.md)
 - fixed: [An ungrouped column of a view was accepted](queries/ungrouped-column-of-merged-view-accepted.md)
-- fixed: [GROUP BY accepted columns and whole rows that it did not name](queries/ungrouped-column-of-subquery-is-accepted.md)
+- **partly fixed**: [GROUP BY accepted columns and whole rows that it did not name](queries/ungrouped-column-of-subquery-is-accepted.md)
 - fixed: [An unnamed double precision argument was a syntax error](queries/unnamed-double-precision-argument-rejected.md)
 - fixed: [Unread data-modifying WITH queries run in another order](queries/unreferenced-modifying-ctes-run-in-other-order.md)
 - fixed: [Unsupported forms reported a missing table or type](queries/unsupported-forms-report-undefined-object.md)
@@ -648,7 +653,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [Open transactions had no memory limit in sum](resource-limits/open-transactions-exceed-memory.md)
 - fixed: [Three ordinary statements exceeded the limits of a 256 MiB node](resource-limits/ordinary-work-exceeds-new-memory-limits.md)
 - fixed: [Padded literals exceeded the memory of a node](resource-limits/padded-literals-exceed-node-memory.md)
-- fixed: [Cancellation and statement_timeout did not end a long parse](resource-limits/parse-ignores-cancellation.md)
+- **partly fixed**: [Cancellation and statement_timeout did not end a long parse](resource-limits/parse-ignores-cancellation.md)
 - fixed: [A 430-byte statement occupied a core for hours](resource-limits/parser-backtracking-ignores-timeout.md)
 - fixed: [Cached regular expressions filled a node's memory](resource-limits/pattern-cache-exceeds-memory-limit.md)
 - fixed: [The notifications of open transactions exhausted a node](resource-limits/pending-notifications-exceed-node-memory.md)
@@ -752,7 +757,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [Stored text lost the qualifier public](schema-changes/stored-expression-loses-public-qualifier.md)
 - fixed: [A subquery in a select list failed with 0A000](schema-changes/subquery-fails-deparse-round-trip.md)
 - fixed: [A table rewrite adds duplicates to an index that had one in the upgrade](schema-changes/table-rewrite-ignores-rejects-new-duplicates.md)
-- fixed: [The cleanup of a temporary schema held the catalog lock without bound](schema-changes/temp-schema-cleanup-blocks-all-ddl.md)
+- **partly fixed**: [The cleanup of a temporary schema held the catalog lock without bound](schema-changes/temp-schema-cleanup-blocks-all-ddl.md)
 - fixed: [ALTER COLUMN TYPE changed the operators of a check](schema-changes/type-change-alters-meaning-of-check.md)
 - fixed: [A type change drops the cast in a difference of a timestamp and a date](schema-changes/type-change-drops-cast-of-date-difference.md)
 - fixed: [A virtual generated column kept the rounding of its old type](schema-changes/type-change-keeps-rounded-virtual-column.md)
@@ -811,6 +816,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [An error in a pipeline undid DISCARD ALL](sessions/discard-all-undone-by-pipeline-error.md)
 - fixed: [The domain of a parameter was checked at Execute, or not at all](sessions/domain-parameter-fails-at-execute.md)
 - fixed: [drizzle-kit failed on a database with a view](sessions/drizzle-push-fails-with-view.md)
+- **open**: [Sessions with equal PIDs cannot be signaled](sessions/equal-pids-cannot-be-signaled.md)
 - fixed: [The error of a query replaced its earlier rows](sessions/error-replaces-earlier-rows.md)
 - fixed: [EXECUTE converted its arguments by explicit casts](sessions/execute-arguments-use-explicit-cast.md)
 - fixed: [COMMIT succeeded after a node failure, without its notification](sessions/failover-drops-notification-of-committed-transaction.md)
@@ -896,6 +902,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [MERGE skipped updates and deleted wrong rows once its join exceeded a batch](transactions/merge-overwrites-join-column.md)
 - fixed: [A MERGE that only inserts conflicted on all columns](transactions/merge-that-only-inserts-conflicts-on-all-columns.md)
 - fixed: [The last notification of concurrent counter updates did not carry the stored value](transactions/notifications-out-of-commit-order-with-counter-update.md)
+- fixed: [A transaction's scans returned rows that it had deleted](transactions/own-deletes-reappear-in-scan.md)
 - fixed: [Provisional reads showed half of a transfer](transactions/provisional-read-sees-half-a-transfer.md)
 - fixed: [RAISE internal_error was taken for a panic](transactions/raised-internal-error-skips-confirmation.md)
 - fixed: [After a READ ONLY savepoint, a lock did not advance the snapshot](transactions/read-only-savepoint-keeps-stale-snapshot.md)
@@ -925,12 +932,13 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [An abbreviation whose offset has changed gave a time that was an hour off](types/changing-abbreviation-gives-other-time.md)
 - fixed: [A cast from char to citext kept the padding](types/char-to-citext-keeps-padding.md)
 - fixed: [asyncpg refused every citext column](types/citext-has-builtin-oid.md)
-- fixed: [citext ignores case outside the search path](types/citext-ignores-case-outside-search-path.md)
-- fixed: [ON CONFLICT missed a partial index on citext outside the search path](types/citext-partial-index-is-no-arbiter-outside-search-path.md)
+- **open**: [citext ignores case outside the search path](types/citext-ignores-case-outside-search-path.md)
+- **partly fixed**: [ON CONFLICT missed a partial index on citext outside the search path](types/citext-partial-index-is-no-arbiter-outside-search-path.md)
 - fixed: [The second strpos($1, word) of a statement matched case](types/citext-reused-parameter-matches-case.md)
 - fixed: [strpos and replace matched case if only a later argument was citext](types/citext-second-argument-matches-case.md)
 - fixed: [COLLATE "default" was ignored on a column of a domain](types/collate-default-ignored-on-domain-column.md)
 - fixed: [A cast to a domain was not immutable](types/domain-cast-not-immutable.md)
+- fixed: [A volatile domain check ran twice](types/domain-check-of-parameter-runs-twice.md)
 - fixed: [A domain's check used the collation of the domain](types/domain-check-uses-declared-collation.md)
 - fixed: [Domains were not checked in the fields of rows](types/domain-checks-skip-row-fields.md)
 - fixed: [Other errors of a stricter domain still blocked a deletion](types/domain-index-still-blocks-delete.md)
@@ -938,9 +946,10 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A domain violation did not name its domain](types/domain-violation-lacks-type-name.md)
 - fixed: [An assigned array element skipped a NOT VALID check](types/element-assignment-skips-unvalidated-domain-check.md)
 - fixed: [An open transaction read a new enum label as empty](types/enum-behind-domain-reads-empty-label.md)
+- fixed: [A comparison with a domain over an enum checked the other operand](types/enum-domain-comparison-fails.md)
 - fixed: [Variables kept the labels that their enum had at the start of the call](types/enum-variable-keeps-labels-after-rename.md)
 - fixed: [A result lost its domain but kept the scale, or lost a domain that PostgreSQL keeps](types/expression-over-domain-keeps-its-scale.md)
-- fixed: [citext outside the search path made every IMMUTABLE routine four times slower](types/immutable-routine-slow-with-hidden-citext.md)
+- **partly fixed**: [citext outside the search path made every IMMUTABLE routine four times slower](types/immutable-routine-slow-with-hidden-citext.md)
 - fixed: [A row that an index converts to a stricter domain could not be deleted](types/index-on-domain-blocks-delete.md)
 - **partly fixed**: [Conversions of intervals and arrays to text counted as immutable](types/interval-text-index-returns-deleted-row.md)
 - fixed: [is_nullable ignored the NOT NULL of a domain](types/is-nullable-ignores-domain.md)
@@ -991,12 +1000,13 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [ON CONFLICT did not match an old index with an IN list of columns](upgrades/upgrade-breaks-on-conflict-on-in-list-index.md)
 - fixed: [An upsert routine of 0.5.0 gave 42702 after the upgrade](upgrades/upgrade-breaks-on-conflict-with-variable-name.md)
 - fixed: [Routines of 0.5.0 that named a user's type `money` failed after the upgrade](upgrades/upgrade-breaks-routines-with-hidden-type-names.md)
-- fixed: [Routines of 0.5.0 began to match the case of citext after the upgrade](upgrades/upgrade-changes-citext-comparison-in-routines.md)
+- **partly fixed**: [Routines of 0.5.0 began to match the case of citext after the upgrade](upgrades/upgrade-changes-citext-comparison-in-routines.md)
 - fixed: [Two corrected conversions changed the indexes of 0.5.0](upgrades/upgrade-changes-two-conversions-in-old-indexes.md)
 - fixed: [A deferred foreign key blocks every statement after an upgrade](upgrades/upgrade-deferred-foreign-key-blocks-all-statements.md)
 - fixed: [The upgrade disabled a correct procedure of 0.4.0](upgrades/upgrade-disables-procedure-with-inout-argument.md)
 - fixed: [The upgrade disabled the WHEN OTHERS fallback of a stored routine](upgrades/upgrade-disables-when-others-fallback.md)
 - fixed: [An upgrade ended a continuous backup](upgrades/upgrade-ends-continuous-backup.md)
+- **open**: [A generated text of an interval keeps the style of its writer after the upgrade](upgrades/upgrade-from-0-4-keeps-generated-interval-text.md)
 - fixed: [The upgrade invalidated an index on a wrapper of lower()](upgrades/upgrade-invalidates-index-on-pure-routine.md)
 - fixed: [After an upgrade, indexes on corrected functions missed rows](upgrades/upgrade-keeps-indexes-of-changed-functions.md)
 - fixed: [The upgrade kept an outdated index valid](upgrades/upgrade-keeps-outdated-index-valid.md)
@@ -1019,6 +1029,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A function's own error code kept the upgrade from ending](upgrades/upgrade-retries-raised-internal-error-forever.md)
 - fixed: [The upgrade runs every role's functions as the superuser](upgrades/upgrade-runs-index-functions-as-superuser.md)
 - fixed: [The upgrade empties a unique index whose function needs a search path](upgrades/upgrade-search-path-disables-unique-index.md)
+- **partly fixed**: [The upgrade set a referencing column to NULL](upgrades/upgrade-sets-referencing-column-to-null.md)
 - fixed: [New columns of a system table shifted those of a view](upgrades/upgrade-shifts-columns-of-view-on-system-table.md)
 - fixed: [The upgrade kept the old key type of NULLIF in an index with a routine](upgrades/upgrade-skips-nullif-index-with-routine.md)
 - fixed: [A lagging replica kept the upgraded store from starting](upgrades/upgrade-with-lagging-replica-never-starts.md)
