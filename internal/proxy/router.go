@@ -50,7 +50,7 @@ type router struct {
 	changed atomic.Pointer[chan struct{}]
 	// heartbeatNeeded makes the next heartbeat leave early.
 	heartbeatNeeded chan struct{}
-	// hasSuspects is set for suspicionDuration after a heartbeat has reported a node.
+	// hasSuspects is set if the last heartbeat reported a node.
 	hasSuspects atomic.Bool
 }
 
@@ -268,15 +268,11 @@ func (r *router) chooseLink(request *protocol.Request) *link {
 	return restricted
 }
 
-// suspicionDuration is how long all idle links are pinged after a delay, which shows the controller whether a path loses packets.
-const suspicionDuration = 5 * time.Second
-
 func (r *router) sendHeartbeats() {
 	ticker := time.NewTicker(cluster.ProxyHeartbeatInterval)
 	defer ticker.Stop()
 	host, _ := os.Hostname() // without it, the address and the process ID identify the proxy
 	var slowTimes slowTimeReporter
-	var delayedAt time.Time
 	for r.ctx.Err() == nil {
 		heartbeat := &cluster.ProxyHeartbeat{Address: r.address, Pid: int64(os.Getpid()), Host: host, Usage: cluster.NewUsage(r.store)}
 		heartbeat.ProxyId, heartbeat.Zone = r.proxyID, r.zone
@@ -303,10 +299,7 @@ func (r *router) sendHeartbeats() {
 			}
 		}
 		r.counters.LinkedNodes.Store(linkedCount)
-		if len(heartbeat.DelayedNodes) > 0 {
-			delayedAt = time.Now()
-		}
-		r.hasSuspects.Store(time.Since(delayedAt) < suspicionDuration)
+		r.hasSuspects.Store(len(heartbeat.DelayedNodes) > 0)
 		ctx, cancel := context.WithTimeout(r.ctx, cluster.ProxyHeartbeatInterval)
 		_ = r.cluster.CallController(ctx, cluster.MethodProxyHeartbeat, heartbeat, nil) // the next one replaces it
 		cancel()

@@ -62,12 +62,12 @@ func diagnoseDelays(elapsed time.Duration, nodes []*node) (failures []Failure) {
 		e := &n.delays
 		// An overloaded node needs fewer ranges, not a replacement. Its means then take a while to fall.
 		wasOverloaded := n.heartbeatAt.Sub(n.overloadedAt) < overloadMemory+delayWindow
-		if !n.isSlow && (wasOverloaded || !e.isOutlier(medianRoundTrip, medianLogDelay) && !n.peers.isLossy && !n.peers.isOnlyLossy && !n.log.series.isLossy) {
+		if !n.isSlow && (wasOverloaded || !e.isOutlier(medianRoundTrip, medianLogDelay) && !n.peers.isLossy && !n.log.series.isLossy) {
 			e.outlierTime = max(e.outlierTime-elapsed, 0)
 			continue
 		}
 		e.outlierTime += elapsed
-		if n.peers.isOnlyLossy || n.log.series.isLasting { // that evidence spans slowTimeout already
+		if n.log.series.isLasting { // that evidence spans slowTimeout already
 			e.outlierTime = max(e.outlierTime, slowTimeout)
 		}
 		if !n.isSlow {
@@ -78,8 +78,6 @@ func diagnoseDelays(elapsed time.Duration, nodes []*node) (failures []Failure) {
 				e.roundTrip.Milliseconds(), e.logDelay.Milliseconds(), medianRoundTrip.Milliseconds(), medianLogDelay.Milliseconds())
 			if n.peers.isLossy {
 				reason += fmt.Sprintf(", and its paths to %d other nodes lose packets", len(n.peers.history))
-			} else if n.peers.isOnlyLossy {
-				reason += fmt.Sprintf(", and its paths alone have been delayed %d times in %s", len(n.peers.recoveryTimes), pathMemory)
 			}
 			if n.log.series.isLossy {
 				reason += fmt.Sprintf(", and its log has stalled %d times in a row", n.log.series.count)

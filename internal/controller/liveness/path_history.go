@@ -6,13 +6,8 @@ import (
 	"time"
 )
 
-const (
-	// pathMemory is how long a path that recovered counts against its ends.
-	pathMemory = 10 * time.Second
-	// isOnlyLossyEnd needs minRecoveryCount recoveries. Those within minRecoveryInterval may have one cause, and count once.
-	minRecoveryCount    = 5
-	minRecoveryInterval = 300 * time.Millisecond
-)
+// pathMemory is how long a path that recovered counts against its ends.
+const pathMemory = 10 * time.Second
 
 // pathHistory holds when the paths of one node or proxy last recovered from a delay, by the node at their other end. Under
 // packet loss, TCP's backoff stalls one path at a time, so a single report does not show which end is faulty.
@@ -67,40 +62,4 @@ func (d *Detector) isLossyEnd(now time.Time, history pathHistory, delayedCount, 
 	return delayedCount > max(1, pathCount/2) && d.hasRecentRecovery(now, history, func(peer *node) bool {
 		return !peer.isOverloaded() && len(peer.peers.history) < delayedCount
 	})
-}
-
-// countRecovery adds to recoveryTimes.
-func (e *peerEvidence) countRecovery(now time.Time) {
-	if count := len(e.recoveryTimes); count == 0 || now.Sub(e.recoveryTimes[count-1]) >= minRecoveryInterval {
-		e.recoveryTimes = append(e.recoveryTimes, now)
-	}
-}
-
-// hasOnlyPathTo reports whether the path to node id is the only one that has recovered or is in delayed.
-func (h *pathHistory) hasOnlyPathTo(id uint64, delayed []uint64) bool {
-	_, isFound := (*h)[id]
-	return isFound && h.countPaths(delayed) == 1
-}
-
-// isOnlyLossyEnd reports whether paths of n, however few, have been delayed repeatedly for slowTimeout, while their other ends have no other delay. Those ends
-// must be several nodes, or include a proxy: a proxy with a delay pings all nodes.
-func (d *Detector) isOnlyLossyEnd(now time.Time, n *node) bool {
-	if times := n.peers.recoveryTimes; len(times) < minRecoveryCount || times[len(times)-1].Sub(times[0]) < slowTimeout {
-		return false
-	}
-	for id := range n.peers.history {
-		if peer := d.nodes[id]; peer.isOverloaded() || !peer.peers.history.hasOnlyPathTo(n.id, peer.peers.delayed) {
-			return false
-		}
-	}
-	hasProxy := false
-	for _, report := range d.proxies {
-		if _, isOtherEnd := report.history[n.id]; !isOtherEnd {
-			continue
-		} else if !report.history.hasOnlyPathTo(n.id, report.delayed) || report.isLate(now) || now.Sub(report.lateAt) < pathMemory {
-			return false
-		}
-		hasProxy = true
-	}
-	return hasProxy || len(n.peers.history) > 1
 }

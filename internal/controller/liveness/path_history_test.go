@@ -85,30 +85,29 @@ func TestKnownBugHealthyPeerOfTwoLossyNodesIsDrained(t *testing.T) {
 	require.Equal(t, []uint64{4}, s.advanceTime(slowTimeout+1500*time.Millisecond))
 }
 
-func TestNodeIsDrainedIfOnlyItsPathsToProxiesLosePackets(t *testing.T) {
-	for name, test := range map[string]struct {
-		// Each element of reports lasts for 500 ms, with a break of 100 ms.
-		reports    [][][]uint64
-		queueDelay time.Duration
-		expected   []uint64
-	}{
-		"two proxies in turns": {reports: [][][]uint64{{{1}, nil}, {nil, {1}}}, expected: []uint64{1}},
-		"only proxy":           {reports: [][][]uint64{{{1}}}, expected: []uint64{1}},
-		"lossy proxy":          {reports: [][][]uint64{{{1}}, {{1}}, {{1}}, {{2}}}},
-		"overloaded node":      {reports: [][][]uint64{{{1}}}, queueDelay: overloadQueueDelay},
-	} {
-		s := startScript(t)
-		s.editHeartbeat = func(heartbeat *cluster.Heartbeat) {
-			heartbeat.Requests = &cluster.RequestLoad{QueueDelayNanos: int64(test.queueDelay)}
+// This test passes while its bug shows. See journal/bugs/cluster/lossy-peer-links-seal-healthy-node.md.
+func TestKnownBugNodeWithLossOnlyToProxiesIsNotReplaced(t *testing.T) {
+	s := startScript(t)
+	for range 30 { // The paths from two proxies to node 1 stall in turns.
+		for _, reports := range [][][]uint64{{{1}, nil}, {nil, {1}}} {
+			s.proxyReports = reports
+			require.Empty(t, s.advanceTime(500*time.Millisecond))
+			s.proxyReports = [][]uint64{nil, nil}
+			require.Empty(t, s.advanceTime(100*time.Millisecond))
 		}
-		var failed []uint64
-		for index := range 16 {
-			s.proxyReports = test.reports[index%len(test.reports)]
-			failed = append(failed, s.advanceTime(500*time.Millisecond)...)
-			s.proxyReports = make([][]uint64, len(s.proxyReports))
-			failed = append(failed, s.advanceTime(100*time.Millisecond)...)
-		}
-		require.Equal(t, test.expected, slices.Compact(failed), name)
+	}
+	s.proxyReports = [][]uint64{{1}, {1}}
+	require.Equal(t, []uint64{1}, s.advanceTime(3*time.Second), "the paths stay unresponsive")
+}
+
+// A ping waits behind a large request on the same connection, so a slow uplink of the proxy delays only the node that receives it.
+func TestLargeUploadsToOneNodeReplaceNoNode(t *testing.T) {
+	s := startScript(t)
+	for range 40 {
+		s.proxyReports = [][]uint64{{1}}
+		require.Empty(t, s.advanceTime(500*time.Millisecond))
+		s.proxyReports = [][]uint64{nil}
+		require.Empty(t, s.advanceTime(500*time.Millisecond))
 	}
 }
 

@@ -26,10 +26,8 @@ type peerEvidence struct {
 	delayed, unreachable []uint64
 	// history has the paths that the node reported, and those on which it was reported.
 	history pathHistory
-	// recoveryTimes holds when those paths, or one to a proxy, recovered within pathMemory and since the node was last overloaded.
-	recoveryTimes []time.Time
-	// isLossy is the result of isLossyEnd, and isOnlyLossy that of isOnlyLossyEnd.
-	isLossy, isOnlyLossy bool
+	// isLossy is the result of isLossyEnd.
+	isLossy bool
 	// suspectSince and proxySuspectSince are zero unless a path to a node, or to a proxy, is broken.
 	suspectSince, proxySuspectSince time.Time
 	// proxyReportedSince is like proxySuspectSince, but includes the reports of lossy proxies.
@@ -45,8 +43,6 @@ func (d *Detector) observePeers(now time.Time, n *node, heartbeat *cluster.Heart
 		if peer := d.nodes[id]; peer != nil {
 			n.peers.history.recordRecovery(now, id)
 			peer.peers.history.recordRecovery(now, n.id)
-			n.peers.countRecovery(now)
-			peer.peers.countRecovery(now)
 		}
 	}
 	n.peers.delayed, n.peers.unreachable = heartbeat.DelayedNodes, heartbeat.UnreachableNodes
@@ -55,11 +51,9 @@ func (d *Detector) observePeers(now time.Time, n *node, heartbeat *cluster.Heart
 func (d *Detector) updateLossyNodes(now time.Time, nodes []*node) {
 	for _, n := range nodes {
 		d.pruneHistory(now, n.peers.history)
-		n.peers.recoveryTimes = slices.DeleteFunc(n.peers.recoveryTimes, func(at time.Time) bool { return n.isOverloaded() || now.Sub(at) >= pathMemory })
 	}
 	for _, n := range nodes {
 		n.peers.isLossy = d.isLossyEnd(now, n.peers.history, len(n.peers.history), len(nodes)-1)
-		n.peers.isOnlyLossy = d.isOnlyLossyEnd(now, n)
 	}
 }
 

@@ -67,9 +67,6 @@ func (d *Detector) ObserveProxy(now time.Time, name string, heartbeat *cluster.P
 	}
 	for _, id := range listRecoveredNodes(previous.delayed, report.delayed) {
 		report.history.recordRecovery(now, id)
-		if n := d.nodes[id]; n != nil {
-			n.peers.countRecovery(now)
-		}
 	}
 	d.pruneHistory(now, report.history)
 	if !previous.receivedAt.IsZero() && previous.isLate(now) {

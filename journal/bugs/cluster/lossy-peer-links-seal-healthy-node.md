@@ -27,10 +27,10 @@ A cut between exactly two nodes lasts 0.4 s longer. Heartbeats have a new field,
 
 Tests: `sim.TestNodeWithLossyPathsToPeersIsReplacedAndNoOther`, `sim.TestCutBetweenTwoNodesSealsOneOfThem` (`-loss-seeds` adds seeds), `liveness.TestOnlyCommonEndOfLossyPathsIsDrained`.
 
-## Loss to proxies, or to few peers
+## Undone: loss to proxies, or to few peers
 
-That rule missed a node that loses packets only to proxies. Now a node is drained once its paths have recovered five times over 3 to 10 s, while their other ends have had no other delay and it was not overloaded.
-A proxy pings all its idle links for 5 s after a delay, which supplies both parts of that evidence.
+That rule misses a node that loses packets only to proxies. `9f17c5f1` drained a node once its paths had recovered five times over 3 to 10 s, while their other ends had had no other delay and it was not overloaded.
+A proxy pinged all its idle links for 5 s after a delay, which supplied both parts of that evidence.
 
 | Loss from one of four nodes | Share of seeds sealed within 10 s, and 20 s: before (20 seeds) | After (30 seeds) |
 |---|---|---|
@@ -40,14 +40,17 @@ A proxy pings all its idle links for 5 s after a delay, which supplies both part
 | 25% to the only proxy | 50%, 85% | 83%, 100% |
 | 10% to its peers | 10%, 35% | 7%, 43% |
 
-No other node was sealed, nor any for a proxy with 3 to 25% loss. Test: `liveness.TestNodeIsDrainedIfOnlyItsPathsToProxiesLosePackets`.
+No other node was sealed, nor any for a proxy with 3 to 25% loss. On real processes with one proxy, a tester measured 10.9 s at 30% loss, and no replacement in 14 s at 25%.
+The rule was undone before a release, because [large uploads got healthy nodes drained](uploads-drain-healthy-node.md).
 
 **Failed attempts.** Requiring that evidence for 3 s more, as for other outliers, met the 10 s in 30% of the seeds at 25% loss to the only proxy. Pinging a suspect from all nodes for 10 s instead of 2 s raised the last row to 5%, 55%;
 it was dropped, because 300 nodes would send it 3,000 pings a second for that long.
 
 ## Open
 
+A node that loses packets only to proxies stays until a link is unresponsive for as long as in a cut: `liveness.TestKnownBugNodeWithLossOnlyToProxiesIsNotReplaced`.
+
 Light loss gives too few delays within 10 s, above all between nodes, where the spare connection hides most of them: `liveness.TestKnownBugNodeWithLightLossToPeersIsReplacedLate`. As the loss tends to zero, no detector can meet a bound.
 
-With two of four nodes at 10% loss, 4 of 100 seeds drained a healthy node, both before and after this change. Its paths to the two were the first to be delayed, which is the evidence of its own loss:
+With two of four nodes at 10% loss, 4 of 100 seeds drained a healthy node, both with and without `9f17c5f1`. Its paths to the two were the first to be delayed, which is the evidence of its own loss:
 `liveness.TestKnownBugHealthyPeerOfTwoLossyNodesIsDrained`. Waiting for more would delay every other case.
