@@ -163,6 +163,8 @@ type CatalogWriter interface {
 	LockCatalog(ctx context.Context) error
 	// LockCatalogShared is LockCatalog that does not exclude the other callers of LockCatalogShared.
 	LockCatalogShared(ctx context.Context) error
+	// HasSharedCatalogLock reports whether LockCatalogShared has succeeded. LockCatalog can then deadlock.
+	HasSharedCatalogLock() bool
 	// LockDatabaseCatalog is LockCatalog among the callers with the same database, which can also be an object that databases share.
 	// It must precede the replacement of an object of database, and suffices for that if the caller uses the object or calls
 	// LockCatalogShared. To prevent deadlocks, the lock of a database precedes LockCatalog.

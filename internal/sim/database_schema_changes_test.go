@@ -217,6 +217,19 @@ func TestRoleOfOtherMigrationConflictsOnlyWithReadsThatItChanges(t *testing.T) {
 	})
 }
 
+func TestMigrationsCreateRolesAfterStatementThatChangedNothing(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		first, second := s.openDatabasePair()
+		for index, statement := range []string{"DROP TABLE IF EXISTS missing", "SAVEPOINT s; CREATE TABLE undone (); ROLLBACK TO s"} {
+			first.requireRows("BEGIN; " + statement)
+			second.requireRows("BEGIN; " + statement)
+			first.requireRows(fmt.Sprintf("CREATE ROLE clerk%d; COMMIT", index))
+			second.requireRows(fmt.Sprintf("CREATE ROLE guest%d; COMMIT", index))
+		}
+		require.Equal(t, "[4]", first.requireRows("SELECT count(*) FROM pg_roles WHERE rolname ~ '^(clerk|guest)'"))
+	})
+}
+
 // See journal/bugs/sequences/setval-waits-for-other-database.md.
 func TestKnownBugRoleChangeWaitsForSchemaChangeOfOtherDatabase(t *testing.T) {
 	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
@@ -228,6 +241,21 @@ func TestKnownBugRoleChangeWaitsForSchemaChangeOfOtherDatabase(t *testing.T) {
 		waiter := first.startScript("ALTER ROLE clerk LOGIN")
 		waiter.requireBlocked(t)
 		second.requireSQLState("40001", "ALTER ROLE guest LOGIN")
+		second.requireRows("ROLLBACK")
+		require.NoError(t, waiter.wait(t))
+	})
+}
+
+// See journal/bugs/locks/role-changes-after-schema-changes-deadlock.md.
+func TestKnownBugRoleGrantDeadlocksWithDefaultPrivilegesOfOtherDatabase(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		first, second := s.openDatabasePair()
+		first.requireRows("CREATE ROLE clerk; CREATE ROLE reader; CREATE ROLE writer; RESET lock_timeout")
+		first.requireRows("BEGIN; CREATE TABLE seats ()")
+		second.requireRows("RESET lock_timeout; BEGIN; ALTER DEFAULT PRIVILEGES FOR ROLE clerk GRANT SELECT ON TABLES TO PUBLIC")
+		waiter := first.startScript("GRANT reader TO clerk")
+		waiter.requireBlocked(t)
+		second.requireSQLState("40001", "GRANT writer TO clerk")
 		second.requireRows("ROLLBACK")
 		require.NoError(t, waiter.wait(t))
 	})

@@ -308,10 +308,13 @@ func TestLoadHoldsTablesNamedBesideUpsertOrDynamicSQL(t *testing.T) {
 func TestLoadHoldsTablesThatItReachesIndirectly(t *testing.T) {
 	markParallel(t)
 	const replaceTrigger = "CREATE OR REPLACE FUNCTION archive_row() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN %s; RETURN NEW; END$$"
+	const createDomain = `CREATE FUNCTION count_records() RETURNS bigint STABLE RETURN (SELECT count(*) FROM records);
+		CREATE DOMAIN amount AS int CHECK (VALUE >= count_records());`
 	for name, setup := range map[string]string{
-		"dynamic SQL": fmt.Sprintf(replaceTrigger, "EXECUTE 'INSERT INTO rec' || 'ords VALUES (1)'"),
-		"domain": `CREATE FUNCTION count_records() RETURNS bigint STABLE RETURN (SELECT count(*) FROM records);
-			CREATE DOMAIN amount AS int CHECK (VALUE >= count_records()); ALTER TABLE loaded ALTER id TYPE amount`,
+		"domain":                    createDomain + "ALTER TABLE loaded ALTER id TYPE amount",
+		"cast in a check":           createDomain + "ALTER TABLE loaded ADD CHECK (id::amount IS NOT NULL)",
+		"cast in a default":         createDomain + "CREATE DOMAIN price AS amount; ALTER TABLE loaded ALTER rate SET DEFAULT (('{3}'::int[])::price[])[1]",
+		"field of a composite type": createDomain + "CREATE TYPE offer AS (price amount); ALTER TABLE loaded ADD CHECK (ROW(id)::offer IS NOT NULL)",
 		"referential action": `CREATE TABLE shows (id int PRIMARY KEY); CREATE TABLE dates (id int PRIMARY KEY REFERENCES shows ON DELETE CASCADE);
 			ALTER TABLE records ADD FOREIGN KEY (id) REFERENCES dates ON DELETE CASCADE;
 			INSERT INTO shows VALUES (1), (2); INSERT INTO dates TABLE shows; INSERT INTO records TABLE dates;` +
@@ -331,4 +334,27 @@ func TestLoadHoldsTablesThatItReachesIndirectly(t *testing.T) {
 			})
 		})
 	}
+}
+
+const replaceTriggerWithDynamicSQL = `CREATE OR REPLACE FUNCTION archive_row() RETURNS trigger LANGUAGE plpgsql AS
+	$$BEGIN EXECUTE 'INSERT INTO archive VALUES (1)'; RETURN NEW; END$$`
+
+func TestLoadWithDynamicSQLHoldsNoUnrelatedTable(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		migrator := s.openSession(createLoadTables, replaceTriggerWithDynamicSQL, "CREATE TEMPORARY TABLE cart (id int); SET lock_timeout = '1s'")
+		finishLoad := s.startLoad()
+		migrator.requireRows("ALTER TABLE cart ADD note text; ALTER TABLE unused ADD note text")
+		migrator.requireRows("CREATE INDEX CONCURRENTLY ON unused (id)")
+		require.NoError(t, finishLoad())
+	})
+}
+
+// See journal/bugs/schema-changes/additive-schema-change-aborts-copy.md.
+func TestKnownBugConcurrentIndexAbortsCopyWhoseDynamicSQLUsesTable(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		migrator := s.openSession(createLoadTables, replaceTriggerWithDynamicSQL)
+		finishLoad := s.startLoad()
+		migrator.requireRows("CREATE INDEX CONCURRENTLY ON archive (id)")
+		require.Equal(t, "40001", getSQLState(finishLoad()))
+	})
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -97,4 +98,35 @@ func TestSchemaChangeWaitsBrieflyForOpenWriters(t *testing.T) {
 		require.NoError(t, migration.wait(t))
 		idle.requireSQLState("40001", "COMMIT")
 	})
+}
+
+func TestRepeatedCatalogReadOfCommitBlocksNoOtherDatabase(t *testing.T) {
+	const readObject, unreadObject = changedObject + 1, changedObject + 2
+	for _, laterObject := range []kv.ObjectID{unreadObject, readObject} {
+		runScenarioWithOptions(t, getScenarioOptions(), func(t *testing.T, s *scenario) {
+			beginChange := func(database, object kv.ObjectID) *scriptedTxn {
+				change := s.begin(s.nodes[0])
+				require.NoError(t, change.LockDatabaseCatalog(s.ctx, database))
+				require.NoError(t, change.WriteCatalog(s.ctx, object, []byte("changed")))
+				return change
+			}
+			migration := beginChange(1, changedObject)
+			readContext, finishRead := context.WithCancel(s.ctx)
+			defer finishRead()
+			migration.UseCatalogResult([]kv.ObjectID{readObject}, func(context.Context, *kv.Catalog) bool {
+				<-readContext.Done()
+				return true
+			})
+			require.NoError(t, beginChange(2, readObject).commit())
+			commit := startCall(migration.commit)
+			commit.requireBlocked(t)
+			require.NoError(t, startCall(beginChange(2, laterObject).commit).wait(t))
+			finishRead()
+			if err := commit.wait(t); laterObject == readObject {
+				require.ErrorAs(t, err, new(*kv.RetryError))
+			} else {
+				require.NoError(t, err)
+			}
+		})
+	}
 }

@@ -62,6 +62,9 @@ func (t *transaction) LockCatalog(ctx context.Context) error {
 
 func (t *transaction) LockCatalogShared(ctx context.Context) error { return t.LockCatalog(ctx) }
 
+// HasSharedCatalogLock returns false, because LockCatalogShared is exclusive here.
+func (*transaction) HasSharedCatalogLock() bool { return false }
+
 func (t *transaction) LockDatabaseCatalog(ctx context.Context, _ kv.ObjectID) error {
 	return t.LockCatalog(ctx)
 }

@@ -1,7 +1,6 @@
 package bind
 
 import (
-	"cmp"
 	"slices"
 
 	"spate/internal/base/collect"
@@ -48,10 +47,6 @@ func (b *Binder) holdTablesOfLoad(target *catalog.Table) {
 	for next := 0; next < len(callers); next++ {
 		var sources []any
 		sources, path = listSourcesOfRoutines(version, path, callers[next])
-		if containsKeyword(sources, "execute") {
-			b.holdAllTables()
-			return
-		}
 		tables := listTables(sources)
 		if containsKeyword(sources, "delete", "update") {
 			tables = appendReferencingTables(version, tables)
@@ -63,13 +58,6 @@ func (b *Binder) holdTablesOfLoad(target *catalog.Table) {
 			}
 			callers = collect.AppendMissing(callers, used)
 		}
-	}
-}
-
-// holdAllTables declares no dependency on the row types, so that no change of a table that stays unused fails the statement.
-func (b *Binder) holdAllTables() {
-	for _, owner := range catalog.List[*catalog.Table](b.Namespace.Catalog) {
-		b.HeldTables = append(b.HeldTables, owner.GetObjectID(), catalog.GetRowTypeObjectID(owner.OID))
 	}
 }
 
@@ -116,25 +104,46 @@ func listSourcesOfRoutines(version *catalog.Catalog, path catalog.SearchPath, ta
 			oids = append(oids, trigger.Function)
 		}
 	}
-	checks := slices.Clone(target.Checks)
+	addExpression := func(expression *catalog.Expression) {
+		if expression != nil {
+			oids = append(oids, expression.Dependencies...)
+		}
+	}
+	addChecks := func(checks []*catalog.Check) {
+		for _, check := range checks {
+			oids = append(oids, check.Expression.Dependencies...)
+		}
+	}
+	addType := func(t *types.Type) {
+		if owner := version.GetTypeOwner(t); owner != nil {
+			oids = append(oids, owner.GetHeader().OID)
+		}
+	}
 	for _, column := range target.Columns {
-		if column.Default != nil {
-			oids = append(oids, column.Default.Dependencies...)
-		}
-		for _, domain := range slices.Concat(version.ListDomains(column.Type), version.ListDomains(cmp.Or(column.Type.Element, column.Type))) {
-			if checks = append(checks, domain.Checks...); domain.Default != nil {
-				oids = append(oids, domain.Default.Dependencies...)
-			}
-		}
+		addExpression(column.Default)
+		addType(column.Type)
 	}
-	for _, check := range checks {
-		oids = append(oids, check.Expression.Dependencies...)
-	}
-	for _, oid := range oids {
-		if function, isFunction := version.GetObject(oid).(*catalog.Function); isFunction {
+	addChecks(target.Checks)
+	isVisited := map[types.OID]bool{}
+	for next := 0; next < len(oids); next++ {
+		object := version.GetObject(oids[next])
+		if function, isFunction := object.(*catalog.Function); isFunction {
 			var reached []any
 			reached, path = version.ListReachableWithPath(function, path)
 			sources = append(sources, reached...)
+		} else if isVisited[oids[next]] {
+			continue
+		}
+		isVisited[oids[next]] = true
+		switch object := object.(type) {
+		case *catalog.Domain:
+			addExpression(object.Default)
+			addChecks(object.Checks)
+			addType(object.Base.Type)
+		case *catalog.Composite:
+			for _, field := range object.RowType.Fields {
+				addType(field.Type)
+			}
 		}
 	}
 	return sources, path

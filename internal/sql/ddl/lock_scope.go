@@ -17,7 +17,7 @@ const (
 	// databaseScope excludes those of the same database, and those with clusterScope.
 	databaseScope
 	// sharedObjectScope also excludes those with the same scope. It is for a change of a role or a database that leaves the
-	// open schema changes of other databases valid. The first change of a transaction cannot deadlock with those, so it waits for them
+	// open schema changes of other databases valid. A transaction without the shared lock cannot deadlock with those, so it waits for them
 	// as with clusterScope, and fails none that has read system tables.
 	sharedObjectScope
 	// clusterScope excludes all. It is for any other change of a role or a database.
@@ -65,7 +65,7 @@ func lockCatalog(host Host, scope lockScope) error {
 	txn, ctx := host.GetTransaction(), host.GetContext()
 	if err := table.LockDatabaseCatalog(host); err != nil {
 		return err
-	} else if scope == clusterScope || scope == sharedObjectScope && !txn.GetCatalog().Uncommitted {
+	} else if scope == clusterScope || scope == sharedObjectScope && !txn.HasSharedCatalogLock() {
 		return txn.LockCatalog(ctx)
 	} else if err := txn.LockCatalogShared(ctx); err != nil || scope == databaseScope {
 		return err

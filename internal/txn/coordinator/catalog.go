@@ -83,6 +83,11 @@ func (t *Txn) LockCatalogShared(ctx context.Context) error {
 	return t.lockCatalogEntry(ctx, catalogLock{catalog.LockEntryID, kv.Shared})
 }
 
+// HasSharedCatalogLock implements kv.Txn.
+func (t *Txn) HasSharedCatalogLock() bool {
+	return slices.Contains(t.schemaChanges.locks, catalogLock{catalog.LockEntryID, kv.Shared})
+}
+
 // LockDatabaseCatalog implements kv.Txn.
 func (t *Txn) LockDatabaseCatalog(ctx context.Context, database kv.ObjectID) error {
 	return t.lockCatalogEntry(ctx, catalogLock{catalog.DatabaseLockBase + uint64(database), kv.Exclusive})
@@ -141,19 +146,14 @@ func (t *Txn) writeCatalogEntry(ctx context.Context, change *wire.CatalogChange)
 	return t.ReserveMemory(min(0, growth))
 }
 
-// acquireJoinLock keeps other schema changes from committing, if the transaction has changed the catalog.
-func (t *Txn) acquireJoinLock(ctx context.Context) (err error) {
-	if len(t.catalog.Changes) > 0 {
-		_, err = t.Get(ctx, catalog.EncodeKey(catalog.JoinLockEntryID), kv.ReadOptions{Mode: kv.Exclusive})
-	}
-	return err
-}
-
 // announceCatalogChanges makes every node a participant if the transaction changed the catalog. The list
 // is read while JoinLockEntryID is locked, so a node that registers later loads the result instead.
 func (t *Txn) announceCatalogChanges(ctx context.Context) error {
 	if len(t.catalog.Changes) == 0 {
 		return nil
+	}
+	if _, err := t.Get(ctx, catalog.EncodeKey(catalog.JoinLockEntryID), kv.ReadOptions{Mode: kv.Exclusive}); err != nil {
+		return err
 	} else if err := t.mergeDroppedIndexes(ctx); err != nil {
 		return err
 	}

@@ -24,10 +24,11 @@ but the build already waited for a load whose trigger had run. Marking the index
 
 **Cost.** Two more rounds to every node for each concurrent build. Both changes wait for a load whose routines only name the table.
 
-**Later fix.** A table that only dynamic SQL, a domain or a referential action reached was not held. The search now follows domains, and the referencing tables if a text has `DELETE` or `UPDATE`. With `EXECUTE`, the load holds every
-table of its database, but depends only on those that it uses (`sim.TestLoadHoldsTablesThatItReachesIndirectly`). So both changes wait for such a load also if it never uses their table.
+**Later fix.** A table that only a domain or a referential action reached was not held. The search now follows domains, and the referencing tables if a text has `DELETE` or `UPDATE`
+(`sim.TestLoadHoldsTablesThatItReachesIndirectly`).
 
-**Open.** Loads that last over 2 s and [always overlap](add-column-commits-serialization-cycle.md) are not awaited.
+**Open.** A table that only dynamic SQL reaches is not held (`sim.TestKnownBugConcurrentIndexAbortsCopyWhoseDynamicSQLUsesTable`). Holding every table for such a load [was undone](../locks/dynamic-load-blocks-unrelated-tables.md).
+Loads that last over 2 s and [always overlap](add-column-commits-serialization-cycle.md) are not awaited.
 
 **Test.** `sim.TestAdditiveSchemaChangeAbortsNoCopy`, which also reads through the new index; `sim.TestAdditiveSchemaChangeAbortsNoStreamedQueryOfWriter`;
 `sim.TestAddColumnAbortsNoCopyWhoseTriggerUsesTable`; `sim.TestGrantAndCommentAbortNoCopyWhoseTriggerUsesTable`;
