@@ -18,31 +18,22 @@ const (
 	// These bound longStatement.longBalance. The lower one outlasts the long tasks of a pool, which tend to start together.
 	minLongBalance = -256
 	maxLongBalance = 16
-	// maxHashedBytes bounds the prefix of a statement that HashStatement reads.
-	maxHashedBytes = 16 << 10
+	// shortTaskWeight lets one short task exempt its statement, because few of a held statement's short tasks get to run.
+	shortTaskWeight = maxLongBalance
+	// sampleInterval is the mean time between the tasks of a node that start although they exceed their share.
+	sampleInterval = 2 * time.Second
 )
-
-// HashStatement returns the FNV-1a hash of the letters of text that are outside single quotes, so it ignores literals.
-func HashStatement(text string) uint64 {
-	hash, isQuoted := uint64(14695981039346656037), false
-	for _, character := range []byte(text[:min(len(text), maxHashedBytes)]) {
-		if character == '\'' {
-			isQuoted = !isQuoted
-		} else if character >= 'A' && !isQuoted {
-			hash = (hash ^ uint64(character)) * 1099511628211
-		}
-	}
-	return hash
-}
 
 // longStatement describes the tasks of one Ticket.Statement from when one proves long, until none is counted or held.
 type longStatement struct {
 	// unfinishedCount counts the tasks that were preempted. preemptedCount is the part that waits for a processor, and preemptedByKey divides that by Ticket.Key.
 	unfinishedCount, preemptedCount int
 	preemptedByKey                  map[Key]int
-	// longBalance is the number of recent tasks that were long, minus that of the others.
+	// longBalance is the number of recent tasks that were long, minus shortTaskWeight for each other one.
 	longBalance int
 	heldCount   int
+	// sampledAt is the arrival of the last task that started although it would have been held.
+	sampledAt time.Time
 }
 
 // longBacklog holds up the statements that have more than their share of a lasting backlog of long tasks. Unlike a blocked
@@ -100,13 +91,13 @@ func (b *longBacklog) addPreempted(statement *longStatement, key Key, delta int)
 	}
 }
 
-func (b *longBacklog) recordFinish(t *Task) {
+func (b *longBacklog) recordFinish(t *Task, isCompleted bool) {
 	statement := b.statements[t.ticket.Statement]
 	if statement == nil {
 		return
 	}
-	if !t.isLong {
-		statement.longBalance = max(statement.longBalance-1, minLongBalance)
+	if isCompleted && !t.isLong {
+		statement.longBalance = max(statement.longBalance-shortTaskWeight, minLongBalance)
 	}
 	if t.longStatement != nil {
 		statement.unfinishedCount--
@@ -121,7 +112,7 @@ func (b *longBacklog) deleteIfUnused(hash uint64) {
 	}
 }
 
-// exceedsShare reports whether statement is mostly long, has its share of a lasting backlog, and key has its part of that share.
+// exceedsShare reports whether statement is nearly always long, has its share of a lasting backlog, and key has its part of that share.
 func (b *longBacklog) exceedsShare(statement *longStatement, key Key, now time.Time) bool {
 	if b.preemptedCount < b.maxCount || now.Sub(b.since) < longBacklogDuration || statement.longBalance <= 0 {
 		return false
@@ -135,6 +126,11 @@ func (s *Scheduler) holdIfLong(t *Task) bool {
 	b := &s.long
 	statement := b.statements[t.ticket.Statement]
 	if statement == nil || statement.heldCount == 0 && !b.exceedsShare(statement, t.ticket.Key, t.ticket.Arrival) {
+		return false
+	}
+	// Only a task that runs can prove short, and no other one starts until the long ones end.
+	if t.ticket.Arrival.Sub(statement.sampledAt) >= sampleInterval*time.Duration(b.statementCount) {
+		statement.sampledAt = t.ticket.Arrival
 		return false
 	}
 	statement.heldCount++

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"context"
+	"hash/crc32"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -85,7 +86,7 @@ func (n *oneCoreNode) sendRequest(stream *requestStream) {
 	job, start := &timedJob{node: n, runTime: stream.runTime, isCompleted: make(chan bool, 1)}, time.Now()
 	job.Initialize(n.ctx, n.Scheduler, job)
 	key := stream.firstKey + stream.sentCount.Add(1)%max(stream.keyCount, 1)
-	job.Submit(Ticket{Key: key, Statement: HashStatement(stream.text), Arrival: start})
+	job.Submit(Ticket{Key: key, Statement: uint64(crc32.ChecksumIEEE([]byte(stream.text))), Arrival: start})
 	isCompleted := <-job.isCompleted
 	stream.mu.Lock()
 	defer stream.mu.Unlock()
@@ -162,8 +163,26 @@ func TestPoolAndBurstOfReportsAreNotRefused(t *testing.T) {
 	assert.Zero(t, reports.refusedCount)
 }
 
-func TestHashOfStatementIgnoresLiterals(t *testing.T) {
-	expected := HashStatement("SELECT a FROM t WHERE b = 1 AND c = 'x'")
-	assert.Equal(t, expected, HashStatement("SELECT a FROM t WHERE b = -2.5 AND c = 'it''s'"))
-	assert.NotEqual(t, expected, HashStatement("SELECT a FROM t WHERE b = 1 AND d = 'x'"))
+func TestHeldStatementBecomesExemptOnceItsRunsAreShort(t *testing.T) {
+	// No long run ends within loadDuration, so none makes room for a short one.
+	long, short := &requestStream{text: "sum", runTime: loadDuration}, &requestStream{text: "sum", runTime: quantum / 10}
+	runOneCoreNode(t, func(n *oneCoreNode) {
+		n.startConnections(long, 2*longTasksPerCore)
+		time.Sleep(2 * longBacklogDuration)
+		n.clients.Go(func() { n.sendRequest(long) })
+		time.Sleep(time.Millisecond)
+		n.startArrivals(short, 20*time.Millisecond)
+	})
+	assert.LessOrEqual(t, short.refusedCount, int(sampleInterval/(20*time.Millisecond)))
+	assert.Greater(t, len(short.latencies), 250)
+}
+
+// This test passes while its bug shows. See journal/bugs/cluster/short-query-refused-as-other-text.md.
+func TestKnownBugOverloadOfSometimesShortStatementIsUnbounded(t *testing.T) {
+	long, short := &requestStream{text: "sum", runTime: 40 * time.Millisecond}, &requestStream{text: "sum", runTime: quantum / 10}
+	runOneCoreNode(t, func(n *oneCoreNode) {
+		n.startArrivals(long, long.runTime/2)
+		n.startArrivals(short, 100*time.Millisecond)
+	})
+	assert.Greater(t, slices.Max(long.latencies), 8*time.Second)
 }

@@ -183,7 +183,7 @@ func (t *Task) Finish(isCompleted bool) {
 	if t.isLockWaiter {
 		s.lockWaiterCount--
 	}
-	s.long.recordFinish(t)
+	s.long.recordFinish(t, isCompleted)
 	q.runningCount--
 	s.setCharge(t, 0)
 	t.queue, t.isLockWaiter = nil, false

@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"spate/internal/admission"
 	"spate/internal/base/delay"
 	"spate/internal/base/fifo"
 	"spate/internal/base/quota"
@@ -20,6 +19,7 @@ import (
 	"spate/internal/protocol/settings"
 	"spate/internal/rpc"
 	"spate/internal/sql"
+	"spate/internal/sql/parser"
 	"spate/internal/sql/sqlerr"
 	"spate/internal/sql/types"
 )
@@ -302,7 +302,7 @@ func (l *link) resolveStatements(request *protocol.Request, statements []*statem
 			resolved = l.statements[slot]
 		default:
 			step.Statement.Text = strings.Clone(step.Statement.Text) // caches must not retain the whole request
-			resolved = &statement{definition: step.Statement, hash: admission.HashStatement(step.Statement.Text)}
+			resolved = &statement{definition: step.Statement, hash: parser.HashStatement(step.Statement.Text)}
 			if slot != 0 {
 				l.statements[slot] = resolved
 			}

@@ -22,7 +22,7 @@ import (
 type statement struct {
 	definition *protocol.Statement
 	latest     atomic.Pointer[describedStatement]
-	// hash is the result of admission.HashStatement.
+	// hash is the result of parser.HashStatement.
 	hash uint64
 }
 

@@ -20,7 +20,7 @@ Found by an independent tester (a model). At twice the capacity of one core, eve
 
 **Fix.** `admission/long_backlog.go` counts the preempted tasks of each statement that has had a long one, by partition. They get about equal run time, so those counts divide it, and nothing is predicted.
 Once 32 per core have been preempted for 2 s, a new request waits if its statement has its share of them and its partition has its part of that share. It is refused after 500 ms.
-It waits outside its partition's queue, so no sender is throttled. A statement is its text without literals, which covers the simple protocol. One that is mostly short is exempt.
+It waits outside its partition's queue, so no sender is throttled. A statement is its text without literals, which covers the simple protocol. One that is [sometimes short](short-query-refused-as-other-text.md) is exempt.
 
 The tester's case now completes at capacity in 1.8 s. The first 2 s of an overload are still admitted whole, so those requests take up to 7 s.
 
@@ -31,6 +31,6 @@ The tester's case now completes at capacity in 1.8 s. The first 2 s of an overlo
 | Remembering 16 runs for "mostly short" | The reports of one pool started together, and refused clients then outnumbered the short requests |
 
 **Cost and limits.** More than 32 connections per core that run long statements without a pause can get `40001`, as from any overload. Each statement keeps two tasks, so hundreds of different texts are not bounded,
-and neither are the later requests of open transactions. A short run of a statement that is mostly long on the same partition is refused with the others. A node hashes each statement text once.
+and neither are the later requests of open transactions. A short run of a statement that is nearly always long on the same partition is refused with the others. A node hashes each statement text once.
 
 **Test.** `admission.TestOverloadOfLongStatementsIsRefused`, `TestReportsGetNoOtherRequestsRefused`, `TestMostlyShortStatementIsNotHeld`, `TestPoolAndBurstOfReportsAreNotRefused`.
