@@ -147,6 +147,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [Most nodes cut off at once were sealed after up to 3 s](cluster/seal-of-most-nodes-takes-3-s.md)
 - fixed: [A seal outlasted overlapping faults](cluster/seal-outlasts-overlapping-faults.md)
 - fixed: [One client that gave up delayed the retries of a closed loop](cluster/shedding-starves-retries-on-held-connections.md)
+- **partly fixed**: [A one-row lookup was refused because a report had the same letters](cluster/short-query-refused-as-other-text.md)
 - fixed: [A cluster whose nodes took over a minute to start never got one](cluster/slow-node-start-never-completes.md)
 - **partly fixed**: [A node without storage was never replaced while the store was slow](cluster/slow-store-never-replaces-cut-off-node.md)
 - fixed: [`spate_split` waited for its own transaction](cluster/split-after-bulk-write-never-returns.md)
@@ -156,6 +157,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A subscription on a small node stalled its heartbeats](cluster/subscription-starves-sockets-of-node.md)
 - fixed: [An undecided schema change stopped every transaction](cluster/undecided-schema-change-stops-all-nodes.md)
 - fixed: [Partitions went to a node that the controller could not dial](cluster/undialable-successor-never-gets-partitions.md)
+- fixed: [Large parameters over a slow proxy uplink got healthy nodes drained](cluster/uploads-drain-healthy-node.md)
 - **partly fixed**: [A write that was sent to a paused busy node waited for over 2 s](cluster/write-waits-for-recovery-of-paused-node.md)
 - **partly fixed**: [A writer waited without bound for the read copy of an unreachable node](cluster/writer-waits-for-copy-of-unreachable-node.md)
 
@@ -238,6 +240,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A waiting child hid the deadlocks of ADD COLUMN](locks/child-hides-deadlock.md)
 - fixed: [The checker of claims ignored the requests of disconnected clients](locks/claim-skips-unrequested-seat.md)
 - fixed: [Giving up a claimed entry released the protection of an earlier read](locks/claim-unlock-drops-read-lock.md)
+- fixed: [A commit repeated its reads of system tables under the join lock](locks/commit-recheck-blocks-all-databases.md)
 - **partly fixed**: [CREATE INDEX CONCURRENTLY held the catalog lock for as long as a load lasted](locks/concurrent-index-holds-catalog-lock-during-load.md)
 - fixed: [CREATE INDEX CONCURRENTLY ignored lock_timeout](locks/concurrent-index-ignores-lock-timeout.md)
 - fixed: [A conditional FOR UPDATE cursor failed after it had waited for an inserter](locks/conditional-cursor-fails-after-waiting-for-child-inserter.md)
@@ -262,6 +265,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [ON CONFLICT DO NOTHING starved a deletion](locks/do-nothing-stream-starves-delete.md)
 - fixed: [ON CONFLICT DO NOTHING deadlocked with a deletion](locks/do-nothing-then-delete-deadlocks.md)
 - fixed: [DROP DATABASE failed if a session had a temporary table](locks/drop-database-deadlocks-with-temporary-tables.md)
+- fixed: [A COPY with an EXECUTE trigger blocked ADD COLUMN on every table](locks/dynamic-load-blocks-unrelated-tables.md)
 - fixed: [EXISTS did not evaluate the outputs of a subquery with a locking clause](locks/exists-skips-locked-outputs.md)
 - fixed: [A READ ONLY transaction lost its table lock at a node failure, and committed](locks/failover-drops-table-lock-of-read-only-transaction.md)
 - fixed: [FOR UPDATE of an own row admitted FOR KEY SHARE](locks/for-update-of-own-row-admits-key-share.md)
@@ -300,6 +304,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [An action of MERGE read the currval of the last source row](locks/merge-action-reads-last-value-of-source.md)
 - fixed: [MERGE evaluated later conditions before the RETURNING list of a row](locks/merge-evaluates-conditions-before-returning.md)
 - fixed: [MERGE took no lock before it changed a row](locks/merge-ignores-commit-of-earlier-lock-holder.md)
+- fixed: [CREATE ROLE deadlocked after a statement that had changed nothing](locks/noop-ddl-before-create-role-deadlocks.md)
 - fixed: [Younger transactions keep overtaking the oldest waiter for a row](locks/overtaken-oldest-waiter.md)
 - fixed: [Rejected rows stayed locked after an interrupted parallel round](locks/parallel-lock-round-keeps-rejected-rows.md)
 - fixed: [A plain SELECT waited without bound](locks/plain-read-hangs-behind-waiter-of-idle-transaction.md)
@@ -710,6 +715,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [Rails stored a column's default in place of nil](schema-changes/default-literal-spelling-drops-rails-null.md)
 - fixed: [A valid query with a repeated literal conflicted with every schema change](schema-changes/discarded-compilation-conflicts-with-schema-changes.md)
 - fixed: [ON CONFLICT DO NOTHING gave 23505 during a concurrent build of a unique index](schema-changes/do-nothing-fails-during-concurrent-unique-index.md)
+- fixed: [ADD COLUMN aborted a COPY that reached the table through a cast to a domain](schema-changes/domain-cast-of-load-is-not-held.md)
 - fixed: [A new domain constraint also validated NOT VALID checks](schema-changes/domain-change-validates-not-valid-check.md)
 - fixed: [A domain's expressions had no dependencies](schema-changes/domain-expressions-have-no-dependencies.md)
 - fixed: [DROP ... CASCADE of a parent failed while its child had a deferred check](schema-changes/drop-cascade-refused-for-pending-check.md)
