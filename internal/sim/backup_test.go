@@ -242,6 +242,7 @@ func TestBackupReportsACorruptFileAndKeepsEarlierSnapshots(t *testing.T) {
 func TestBackupReportsAFileThatLacksItsLastBlocks(t *testing.T) {
 	runScenario(t, func(t *testing.T, s *scenario) {
 		s.writePadding(false)
+		s.waitForLastFileWrite()
 		truncatedCount, complete := 0, memstore.New(StoreOptions)
 		_, err := newBackupClient(s.Cluster, complete).Create(s.ctx)
 		require.NoError(t, err)
@@ -262,6 +263,17 @@ func TestBackupReportsAFileThatLacksItsLastBlocks(t *testing.T) {
 			}
 		}
 		require.Positive(t, truncatedCount)
+	})
+}
+
+// waitForLastFileWrite returns when no node has written a sorted file for five checkpoint intervals. Without further
+// commits, no flush or compaction then replaces a file.
+func (s *scenario) waitForLastFileWrite() {
+	writes := s.recordRequests(matchObjects(nil, objstore.OpPut, layout.File, memstore.BeforeEffect))
+	WaitUntil(s.t, "the last flush and compaction have ended", func() bool {
+		writeCount := len(writes.listHits())
+		time.Sleep(5 * s.GetCheckpointInterval())
+		return len(writes.listHits()) == writeCount
 	})
 }
 
