@@ -8,6 +8,7 @@ import (
 	"sync"
 	"testing"
 	"testing/cryptotest"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -51,6 +52,25 @@ func TestSeedFixesTheRunBesideRealTimers(t *testing.T) {
 		}()
 	}
 	require.Equal(t, fingerprint, runRandomFaults(t, seed, Counters{}))
+}
+
+// The two runs differ only in which case of the select has the channel with the lower address.
+func TestSeedFixesTheRunWithSimultaneousTimers(t *testing.T) {
+	var selectedCases [2][]int
+	for run := range selectedCases {
+		synctest.Test(t, func(*testing.T) {
+			for range 16 {
+				timers := []<-chan time.Time{time.After(time.Second), time.After(time.Second)}
+				select {
+				case <-timers[run]:
+					selectedCases[run] = append(selectedCases[run], 0)
+				case <-timers[1-run]:
+					selectedCases[run] = append(selectedCases[run], 1)
+				}
+			}
+		})
+	}
+	require.Equal(t, selectedCases[0], selectedCases[1])
 }
 
 func TestSeedFixesTheRunWithEmptyPools(t *testing.T) {
