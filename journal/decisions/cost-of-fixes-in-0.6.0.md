@@ -109,3 +109,18 @@ The [locks of foreign-key checks](foreign-key-locks.md) are the likely cause, bu
 
 The median window is 1 to 6 ms slower, and the gap after a kill about 130 ms longer, as before. The first run of `b3906a1a` grew to 11 nodes instead of 5 or 6. Its host withheld 14 s of CPU time, which is the likely cause;
 that was not traced. Gaps below 0.2 s again mean that the paused node probably owned no probed partition. The count of seals was cut from the recorded output.
+
+`e2a3a66f` undoes one of those changes of the detector, and hashes statements by their tokens. Its spike ran on cores 0 to 15, beside the interactive ORM sale and then the steady one on the others. Every check passed, no node was sealed,
+and the host withheld under 2 s from each run.
+
+| | `20fead54` | `e2a3a66f` |
+|---|---|---|
+| Spike: worst 5 s p99, ms | 139, 63, 105 | 74, 91, 76 |
+| Its CPU per request, µs | 206, 193, 197 | 200, 194, 195 |
+| Its node-seconds | 354, 376, 350 | 351, 352, 356 |
+| Steady 30,000/s: CPU per request, µs | 164, 146, 150 | 151, 151, 151 |
+| ORM, interactive: worst 5 s p99, ms | 357, 138, 142 | 348, 186, 352 |
+| Its CPU per request, µs | 2,063, 957, 895 | 2,131, 936, 1,944 |
+| Its retries | 48, 33, 33 | 42, 46, 49 |
+
+The keyed schema shows no cost. The ORM sale has two modes in both builds: the runs with about 2,000 µs had moved partitions, and committed almost everything on several nodes. Three runs do not show whether that has become more frequent.
