@@ -139,3 +139,51 @@ func TestVolatileDomainCheckRunsOnce(t *testing.T) {
 		})
 	}
 }
+
+const createVolatileDomain = `CREATE FUNCTION is_positive(int) RETURNS bool VOLATILE LANGUAGE plpgsql AS 'BEGIN RETURN $1 > 0; END';
+	CREATE DOMAIN positive AS int CHECK (is_positive(VALUE)); CREATE TABLE seats (price positive, prices positive[])`
+
+func TestCreateTableAsChecksDomainOfParameter(t *testing.T) {
+	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
+		conn := p.connect(t)
+		execute(t, conn, createVolatileDomain+"; INSERT INTO seats VALUES (1, '{1}')")
+		for _, statement := range []string{
+			"CREATE TABLE copied AS SELECT lag(price, 1, $1) OVER () FROM seats",
+			"CREATE TABLE copied AS SELECT array_append(prices, $1) FROM seats",
+			"SELECT array_append(prices, $1) INTO copied FROM seats",
+		} {
+			createTable := func(value string) error {
+				return conn.PgConn().ExecParams(t.Context(), statement, [][]byte{[]byte(value)}, nil, nil, nil).Read().Err
+			}
+			requireCode(t, "23514", createTable("-1"))
+			require.NoError(t, createTable("1"), statement)
+			execute(t, conn, "DROP TABLE copied")
+		}
+	})
+}
+
+func TestExecuteChecksInferredDomainOfArgument(t *testing.T) {
+	for _, setup := range []string{createPositiveDomain, createVolatileDomain} {
+		runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
+			conn := p.connect(t)
+			execute(t, conn, setup+"; INSERT INTO seats VALUES (1, '{1}')")
+			for _, expression := range []string{"lag(price, 1, $1) OVER ()", "array_append(prices, $1)", "array_replace(prices, price, $1)"} {
+				execute(t, conn, "PREPARE p AS SELECT ("+expression+")::text FROM seats")
+				requireCode(t, "23514", conn.PgConn().Exec(t.Context(), "EXECUTE p (-1)").Close())
+				execute(t, conn, "EXECUTE p (1); DEALLOCATE p")
+			}
+		})
+	}
+}
+
+// PostgreSQL gives 23514. See journal/bugs/types/second-use-of-parameter-skips-volatile-domain-check.md.
+func TestKnownBugSecondUseOfParameterSkipsVolatileDomainCheck(t *testing.T) {
+	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
+		conn := p.connect(t)
+		execute(t, conn, createVolatileDomain+"; INSERT INTO seats VALUES (1, '{1}')")
+		const query = "SELECT CASE WHEN price = 0 THEN $1::positive END, array_append(prices, $1)::text FROM seats"
+		result := conn.PgConn().ExecParams(t.Context(), query, [][]byte{[]byte("-1")}, nil, nil, nil).Read()
+		require.NoError(t, result.Err)
+		assert.Equal(t, "{1,-1}", string(result.Rows[0][1]))
+	})
+}

@@ -267,7 +267,11 @@ func (w *worker) bindParameters(step *protocol.Step, prepared *sql.Statement) (*
 		if err := w.evaluateArguments(step.Arguments, prepared); err != nil {
 			return nil, err
 		}
-		return w.prepareStatement(step)
+		current, err := w.prepareStatement(step)
+		if err != nil {
+			return nil, err
+		}
+		return current, w.server.config.Engine.CheckParameters(w.ctx, w.txn, &w.session, current, w.parameters)
 	}
 	if len(step.Binding) == 0 && len(prepared.ParameterTypes) > 0 {
 		return nil, sqlerr.New(sqlerr.UndefinedParameter, "there is no parameter $%d", len(prepared.ParameterTypes))

@@ -14,10 +14,9 @@ import (
 	"spate/internal/sql/types"
 )
 
-// withParameterChecks returns run, preceded by the domain constraints of the parameter types that the client has declared.
-// declared holds nil for a type that is inferred.
-func withParameterChecks(declared []*types.Type, run exec.Step) exec.Step {
-	for index, parameterType := range slices.Backward(declared) {
+// withParameterChecks returns run, preceded by the domain constraints of parameterTypes, which holds nil for a parameter to skip.
+func withParameterChecks(parameterTypes []*types.Type, run exec.Step) exec.Step {
+	for index, parameterType := range slices.Backward(parameterTypes) {
 		if next := run; parameterType != nil && (parameterType.HasDomain() || parameterType.HasDomainField()) {
 			run = func(f *exec.Frame) error {
 				if err := builtin.CheckDomain(getRuntime(f), parameterType, f.Parameters[index]); err != nil {
