@@ -118,7 +118,10 @@ func (k *Keeper) updateBranches(ctx context.Context) error {
 	for _, branch := range branches {
 		isEmpty, err := k.isBranchEmpty(ctx, branch)
 		if err != nil {
-			return err
+			if k.inheritedFiles[branch.Id] == nil || ctx.Err() != nil {
+				return err
+			}
+			k.Logger.Warn("a branch keeps its pins, because the check of its objects failed", "branch", branch.Name, "error", err)
 		}
 		if branch.State != Branch_READY || isEmpty || branch.IsBackup() && branch.getStateAge().Abs() >= CreationTimeout {
 			// A backup starts again if it misses a file, so its entry can lose its effect without a write.

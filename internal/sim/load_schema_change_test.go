@@ -315,6 +315,9 @@ func TestLoadHoldsTablesThatItReachesIndirectly(t *testing.T) {
 		"cast in a check":           createDomain + "ALTER TABLE loaded ADD CHECK (id::amount IS NOT NULL)",
 		"cast in a default":         createDomain + "CREATE DOMAIN price AS amount; ALTER TABLE loaded ALTER rate SET DEFAULT (('{3}'::int[])::price[])[1]",
 		"field of a composite type": createDomain + "CREATE TYPE offer AS (price amount); ALTER TABLE loaded ADD CHECK (ROW(id)::offer IS NOT NULL)",
+		"row type of a table":       createDomain + "CREATE TABLE offers (price amount); ALTER TABLE loaded ADD CHECK (ROW(id)::offers IS NOT NULL)",
+		"trigger condition": createDomain + `CREATE FUNCTION keep_row() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN RETURN NEW; END$$;
+			CREATE TRIGGER keep BEFORE INSERT ON loaded FOR EACH ROW WHEN (NEW.id::amount IS NOT NULL) EXECUTE FUNCTION keep_row()`,
 		"referential action": `CREATE TABLE shows (id int PRIMARY KEY); CREATE TABLE dates (id int PRIMARY KEY REFERENCES shows ON DELETE CASCADE);
 			ALTER TABLE records ADD FOREIGN KEY (id) REFERENCES dates ON DELETE CASCADE;
 			INSERT INTO shows VALUES (1), (2); INSERT INTO dates TABLE shows; INSERT INTO records TABLE dates;` +

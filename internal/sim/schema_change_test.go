@@ -9,6 +9,7 @@ import (
 
 	"spate/internal/kv"
 	"spate/internal/objstore/memstore"
+	"spate/internal/txn/catalog"
 )
 
 const changedObject kv.ObjectID = 20000
@@ -127,6 +128,41 @@ func TestRepeatedCatalogReadOfCommitBlocksNoOtherDatabase(t *testing.T) {
 			} else {
 				require.NoError(t, err)
 			}
+		})
+	}
+}
+
+func TestCommitRepeatsCatalogReadsAfterWaitForJoinLock(t *testing.T) {
+	const readObject, resultCount = changedObject + 1, 3
+	for _, test := range []struct {
+		isUnchanged, expectsCommit bool
+		checkDuration              time.Duration
+		expectedCheckCount         int
+	}{{true, true, 0, resultCount}, {false, false, 0, resultCount}, {true, false, time.Second, 1}} {
+		runScenarioWithOptions(t, getScenarioOptions(), func(t *testing.T, s *scenario) {
+			migration, other, checkCount := s.begin(s.nodes[0]), s.begin(s.nodes[0]), 0
+			require.NoError(t, migration.LockDatabaseCatalog(s.ctx, 1))
+			require.NoError(t, migration.WriteCatalog(s.ctx, changedObject, []byte("changed")))
+			for range resultCount {
+				migration.UseCatalogResult([]kv.ObjectID{readObject}, func(context.Context, *kv.Catalog) bool {
+					checkCount++
+					time.Sleep(test.checkDuration)
+					return test.isUnchanged
+				})
+			}
+			require.NoError(t, other.LockDatabaseCatalog(s.ctx, 2))
+			require.NoError(t, other.WriteCatalog(s.ctx, readObject, []byte("changed")))
+			_, err := other.Get(s.ctx, catalog.EncodeKey(catalog.JoinLockEntryID), kv.ReadOptions{Mode: kv.Exclusive})
+			require.NoError(t, err)
+			commit := startCall(migration.commit)
+			commit.requireBlocked(t)
+			require.NoError(t, other.commit())
+			if err := commit.wait(t); test.expectsCommit {
+				require.NoError(t, err)
+			} else {
+				require.ErrorAs(t, err, new(*kv.RetryError))
+			}
+			require.Equal(t, test.expectedCheckCount, checkCount)
 		})
 	}
 }

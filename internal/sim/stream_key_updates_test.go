@@ -170,3 +170,13 @@ func TestStreamWithoutDeletesHasAnExchangeOfKeysAsUpdatesInPlace(t *testing.T) {
 		}
 	})
 }
+
+// Row 2 must release its id before row 1 takes it, and row 1 its label before row 2 takes it.
+func TestKnownBugStreamWithoutDeletesCannotOrderMixedCycle(t *testing.T) {
+	runWithStream(t, Options{NodeCount: 1, HistoryPeriod: history.DefaultPeriod}, func(f *streamFixture) {
+		f.publishOnly("insert, update")
+		f.admin.mustRunScript(`UPDATE items SET label = -1 WHERE id = 1; UPDATE items SET id = -2, label = 1 WHERE id = 2;
+			UPDATE items SET id = 2 WHERE id = 1; INSERT INTO items (id, label, amount) VALUES (1, -3, 0)`)
+		require.ErrorContains(f, f.catchUp(f.T, f.admin), "is a duplicate")
+	})
+}

@@ -99,11 +99,6 @@ func appendReferencingTables(version *catalog.Catalog, tables []*catalog.Table) 
 // dynamic SQL. nestedPath extends path by the schemas that the triggers of those tables can inherit.
 func listSourcesOfRoutines(version *catalog.Catalog, path catalog.SearchPath, target *catalog.Table) (sources []any, nestedPath catalog.SearchPath) {
 	var oids []types.OID
-	for _, trigger := range target.Triggers {
-		if !trigger.IsDisabled {
-			oids = append(oids, trigger.Function)
-		}
-	}
 	addExpression := func(expression *catalog.Expression) {
 		if expression != nil {
 			oids = append(oids, expression.Dependencies...)
@@ -117,6 +112,12 @@ func listSourcesOfRoutines(version *catalog.Catalog, path catalog.SearchPath, ta
 	addType := func(t *types.Type) {
 		if owner := version.GetTypeOwner(t); owner != nil {
 			oids = append(oids, owner.GetHeader().OID)
+		}
+	}
+	for _, trigger := range target.Triggers {
+		if !trigger.IsDisabled {
+			oids = append(oids, trigger.Function)
+			addExpression(trigger.Condition)
 		}
 	}
 	for _, column := range target.Columns {
@@ -140,6 +141,10 @@ func listSourcesOfRoutines(version *catalog.Catalog, path catalog.SearchPath, ta
 			addExpression(object.Default)
 			addChecks(object.Checks)
 			addType(object.Base.Type)
+		case *catalog.Table:
+			for _, column := range object.Columns {
+				addType(column.Type)
+			}
 		case *catalog.Composite:
 			for _, field := range object.RowType.Fields {
 				addType(field.Type)

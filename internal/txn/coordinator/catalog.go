@@ -146,14 +146,19 @@ func (t *Txn) writeCatalogEntry(ctx context.Context, change *wire.CatalogChange)
 	return t.ReserveMemory(min(0, growth))
 }
 
+// acquireJoinLock keeps other schema changes from committing, if the transaction has changed the catalog.
+func (t *Txn) acquireJoinLock(ctx context.Context) (err error) {
+	if len(t.catalog.Changes) > 0 {
+		_, err = t.Get(ctx, catalog.EncodeKey(catalog.JoinLockEntryID), kv.ReadOptions{Mode: kv.Exclusive})
+	}
+	return err
+}
+
 // announceCatalogChanges makes every node a participant if the transaction changed the catalog. The list
 // is read while JoinLockEntryID is locked, so a node that registers later loads the result instead.
 func (t *Txn) announceCatalogChanges(ctx context.Context) error {
 	if len(t.catalog.Changes) == 0 {
 		return nil
-	}
-	if _, err := t.Get(ctx, catalog.EncodeKey(catalog.JoinLockEntryID), kv.ReadOptions{Mode: kv.Exclusive}); err != nil {
-		return err
 	} else if err := t.mergeDroppedIndexes(ctx); err != nil {
 		return err
 	}

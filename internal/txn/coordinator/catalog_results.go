@@ -2,12 +2,16 @@ package coordinator
 
 import (
 	"context"
+	"time"
 
 	"spate/internal/kv"
 )
 
 // maxCatalogResultCount bounds the checks that a transaction keeps. Further results depend on their objects as a whole.
 const maxCatalogResultCount = 1024
+
+// commitRecheckTimeout bounds the checks that a commit starts under the join lock, for which all schema changes and new nodes wait.
+const commitRecheckTimeout = 250 * time.Millisecond
 
 // UseCatalogResult implements kv.Txn.
 func (t *Txn) UseCatalogResult(objects []kv.ObjectID, isUnchanged func(context.Context, *kv.Catalog) bool) {
@@ -22,6 +26,11 @@ func (t *Txn) UseCatalogResult(objects []kv.ObjectID, isUnchanged func(context.C
 
 // recheckCatalogResults exempts each result that the node's latest catalog gives too from the changes up to that catalog.
 func (t *Txn) recheckCatalogResults(ctx context.Context) {
+	t.recheckCatalogResultsUntil(ctx, time.Time{})
+}
+
+// recheckCatalogResultsUntil starts no check after deadline, unless that is zero. Validation fails for the results that it omits.
+func (t *Txn) recheckCatalogResultsUntil(ctx context.Context, deadline time.Time) {
 	use := &t.catalog
 	if use.ResultCount == 0 || t.local.HasLatestCatalog() {
 		return
@@ -34,6 +43,9 @@ func (t *Txn) recheckCatalogResults(ctx context.Context) {
 	// Another database can commit a change while t has its own.
 	version, changeCount := latest.catalog.Committed, 0
 	for _, used := range t.local.ListOutdatedResults() {
+		if !deadline.IsZero() && time.Now().After(deadline) {
+			return
+		}
 		if used.ChangeCount != changeCount {
 			version, changeCount = use.ApplyFirstChanges(latest.catalog.Committed, used.ChangeCount), used.ChangeCount
 		}
@@ -43,12 +55,22 @@ func (t *Txn) recheckCatalogResults(ctx context.Context) {
 	}
 }
 
+// precheckCatalogResults is recheckCatalogResults that returns the remainder of commitRecheckTimeout, which can be negative.
+func (t *Txn) precheckCatalogResults(ctx context.Context) time.Duration {
+	if !t.catalog.HasResults {
+		return 0
+	}
+	start := time.Now()
+	t.recheckCatalogResults(ctx)
+	return commitRecheckTimeout - time.Since(start)
+}
+
 // validateCatalogResults starts the commit of writes, for which each result must also hold under additive changes. It fails for
 // those that the node has applied; validateCatalog covers the later ones.
-func (t *Txn) validateCatalogResults(ctx context.Context) error {
+func (t *Txn) validateCatalogResults(ctx context.Context, recheckTimeout time.Duration) error {
 	if !t.catalog.HasResults {
 		return nil
 	}
-	t.recheckCatalogResults(ctx)
+	t.recheckCatalogResultsUntil(ctx, time.Now().Add(recheckTimeout))
 	return t.local.ValidateCatalogResults()
 }

@@ -206,14 +206,18 @@ func (t *Txn) Commit(ctx context.Context, requestRecord kv.RequestRecord) error 
 		return wire.ErrNodeLost
 	}
 	// Its duration is unbounded, so it precedes the gates and the join lock.
-	if err := t.validateCatalogResults(ctx); err != nil {
-		return err
-	}
+	recheckTimeout := t.precheckCatalogResults(ctx)
 	openGates, err := t.excludeHolders(ctx)
 	if err != nil {
 		return err
 	}
 	defer openGates()
+	if err := t.acquireJoinLock(ctx); err != nil {
+		return err
+	}
+	if err := t.validateCatalogResults(ctx, recheckTimeout); err != nil {
+		return err
+	}
 	if err := t.announceCatalogChanges(ctx); err != nil {
 		return err
 	}

@@ -8,7 +8,8 @@ Found by an independent tester (a model), as a regression of [the fix for roles 
 
 **Fix.** That order is undone: the check precedes the gates and the lock, and the commit's validation refuses any later change of what was read. Releasing the lock to check again was rejected, because a transaction cannot release one lock.
 
-**Cost.** A migration that has read system tables gets 40001 if the migration of another database commits a change of a role or a database during its commit. The check takes as long as before, and
+**Cost.** A migration that has read system tables gets 40001 if the migration of another database commits a change of a role or a database during its commit, which
+[proved frequent](role-in-migration-fails-other-migrations.md). The check takes as long as before, and
 delays the schema changes of its own database, and those that need the cluster's lock exclusively, like any open migration.
 
 **Test.** `sim.TestRepeatedCatalogReadOfCommitBlocksNoOtherDatabase`.
