@@ -81,7 +81,7 @@ func isSeparator(token string) bool {
 // Each operator character counts as a token.
 func splitToken(text string) (token, rest string) {
 	text = skipSpace(text)
-	length := measureWord(text, true)
+	var length int
 	switch {
 	case text == "":
 	case len(text) > 1 && (text[0] == 'e' || text[0] == 'E') && text[1] == '\'':
@@ -90,10 +90,9 @@ func splitToken(text string) (token, rest string) {
 		length = measureQuoted(text, false)
 	case text[0] == '$':
 		length = measureDollarToken(text)
-	case length == 0:
-		length = 1
-	case text[0] <= '9':
-		length = measureWord(text, false)
+	default:
+		// A name can contain dollar signs, and a number cannot.
+		length = max(1, measureWord(text, text[0] > '9'))
 	}
 	return text[:length], text[length:]
 }

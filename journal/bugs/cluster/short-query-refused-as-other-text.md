@@ -12,7 +12,7 @@ The tester's case completes 1,956 lookups and refuses none. With one text for th
 
 **Cost.** A statement of over 16 KiB, or with a list of another length, shares no limit with its variants. Statements of several seconds can add one run to a backlog every 2 s.
 
-**Open.** If over 6% of a statement's runs are short, an overload of its long runs waits as in 0.5.0; before, that took 50%. A request's length is unknown until it runs, and refusing the short ones was the worse error:
+**Open.** If [about 1%](rare-short-runs-lift-limit.md) of a statement's runs are short, an overload of its long runs waits as in 0.5.0; before, that took 50%. A request's length is unknown until it runs, and refusing the short ones was the worse error:
 `admission.TestKnownBugOverloadOfSometimesShortStatementIsUnbounded`.
 
 **Test.** `parser.TestHashOfStatementDependsOnAllOtherTokens`, `TestHashOfStatementIgnoresLiterals`, `admission.TestHeldStatementBecomesExemptOnceItsRunsAreShort`.
