@@ -16,6 +16,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A backup stalled across a restart of `spate dev`](backup-and-replication/backup-stalls-across-dev-restart.md)
 - fixed: [Without a controller, a backup replayed the whole log into one object](backup-and-replication/backup-without-controller-exceeds-object-limit.md)
 - fixed: [Backups and new clusters were accepted under prefixes that another cluster deletes](backup-and-replication/branch-delete-removes-backup-of-branch.md)
+- fixed: [An error on the prefix of one branch stopped garbage collection](backup-and-replication/branch-head-error-stops-collector.md)
 - fixed: [A continuous backup exited at its start if an expired object could not be deleted](backup-and-replication/continuous-backup-exits-at-undeletable-file.md)
 - fixed: [The online migration omitted unlogged tables](backup-and-replication/cut-over-omits-unlogged-tables.md)
 - fixed: [The manual's cut-over left a restarted sequence at its start](backup-and-replication/cut-over-skips-restarted-sequence.md)
@@ -52,6 +53,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A restore of rows replayed the source's notifications](backup-and-replication/row-restore-replays-and-drops-notifications.md)
 - fixed: [A restore of rows from 0.5.0 skipped the upgrade of a table with an unfinished index](backup-and-replication/row-restore-skips-catalog-upgrade.md)
 - fixed: [Two overlapping commands deleted a running branch](backup-and-replication/second-branch-delete-removes-running-branch.md)
+- **open**: [Shifted primary keys that pass a unique value on stop a consumer](backup-and-replication/shifted-keys-pass-unique-value-stop-consumer.md)
 - fixed: [A stream fell behind a node that wrote large slots to slow storage](backup-and-replication/stream-falls-behind-large-slots.md)
 - fixed: [A consumer without the primary key missed the changes before DROP COLUMN](backup-and-replication/stream-loses-changes-before-drop-column-with-full-identity.md)
 - fixed: [Changes before DROP COLUMN matched no row of a consumer](backup-and-replication/stream-loses-changes-before-drop-column.md)
@@ -131,6 +133,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A cut from a proxy that had just been interrupted lasted over 3 s](cluster/proxy-cut-after-brief-loss-exceeds-3-seconds.md)
 - **partly fixed**: [A proxy without storage missed a takeover](cluster/proxy-without-storage-misses-takeover.md)
 - fixed: [A READ ONLY transaction with only quick statements did not survive its node](cluster/quick-reader-is-lost-with-its-node.md)
+- **open**: [One short run in a hundred lifts the limit on long statements](cluster/rare-short-runs-lift-limit.md)
 - **partly fixed**: [A rolling restart fails READ ONLY transactions](cluster/read-only-fails-in-rolling-restart.md)
 - fixed: [A move failed a READ ONLY transaction with an advisory lock](cluster/read-only-with-advisory-lock-fails-by-move.md)
 - fixed: [Every replacement started on the faulty machine](cluster/replacements-restart-on-faulty-machine.md)
@@ -321,6 +324,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A plain scan of a retry waited for as long as another transaction was idle](locks/retry-read-waits-for-idle-transaction.md)
 - fixed: [A retry's scan waits for an idle transaction through a blocked reader](locks/retry-scan-waits-for-idle-transaction-through-blocked-reader.md)
 - **partly fixed**: [Migrations of two databases deadlocked when each created a role](locks/role-changes-after-schema-changes-deadlock.md)
+- fixed: [A migration that created a role failed the migrations of other databases](locks/role-in-migration-fails-other-migrations.md)
 - fixed: [ROLLBACK TO releases an advisory lock that an older cursor took](locks/rollback-releases-advisory-lock-of-older-cursor.md)
 - fixed: [A holder of a counter's row hid a deadlock with a range reader](locks/row-holder-hides-deadlock-of-counter-update.md)
 - fixed: [Rolling back a large `UPDATE` releases earlier row locks](locks/savepoint-rollback-drops-earlier-row-lock.md)
@@ -606,6 +610,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 ## resource-limits
 
 - **partly fixed**: [ADD COLUMN with a default took rows beyond the size limit](resource-limits/add-column-exceeds-row-size-limit.md)
+- fixed: [Adjacent parameters took quadratic time](resource-limits/adjacent-parameters-take-quadratic-time.md)
 - fixed: [The read-ahead of the archive counted slots, not bytes](resource-limits/archive-read-ahead-counts-slots.md)
 - fixed: [Appending to an array ignored the limit on values](resource-limits/array-append-ignores-value-limit.md)
 - fixed: [An array's bytes were not limited](resource-limits/array-bytes-escape-value-limit.md)
@@ -764,6 +769,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A subquery in a select list failed with 0A000](schema-changes/subquery-fails-deparse-round-trip.md)
 - fixed: [A table rewrite adds duplicates to an index that had one in the upgrade](schema-changes/table-rewrite-ignores-rejects-new-duplicates.md)
 - **partly fixed**: [The cleanup of a temporary schema held the catalog lock without bound](schema-changes/temp-schema-cleanup-blocks-all-ddl.md)
+- fixed: [ADD COLUMN aborted a COPY that reached the table through a trigger's condition or a row type](schema-changes/trigger-condition-domain-of-load-is-not-held.md)
 - fixed: [ALTER COLUMN TYPE changed the operators of a check](schema-changes/type-change-alters-meaning-of-check.md)
 - fixed: [A type change drops the cast in a difference of a timestamp and a date](schema-changes/type-change-drops-cast-of-date-difference.md)
 - fixed: [A virtual generated column kept the rounding of its old type](schema-changes/type-change-keeps-rounded-virtual-column.md)
@@ -871,6 +877,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 ## testing
 
 - fixed: [An adoption exited while the built-in store started](testing/adoption-exits-while-store-starts.md)
+- fixed: [A backup test read a file that a compaction had replaced](testing/backup-test-truncated-a-replaced-file.md)
 - fixed: [The load driver's test server did not answer a ping](testing/driver-test-server-ignores-ping.md)
 - fixed: [A killed node of the simulator waited for a retransmission](testing/killed-simulated-node-awaits-retransmission.md)
 - fixed: [The control for missing fsyncs could lose two replicas](testing/missing-fsync-test-loses-two-checkpoints.md)
@@ -882,6 +889,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [The check of progress counts attempts while a storage fault still acts](testing/progress-check-counts-attempts-during-delayed-writes.md)
 - fixed: [A test of recovery counted a segment once for each request](testing/recovery-test-counts-repeated-segment-reads.md)
 - fixed: [A scenario's move raced with an automatic split](testing/scenario-move-races-with-split.md)
+- fixed: [A simulated run depended on the addresses of timer channels](testing/select-started-timers-in-address-order.md)
 - fixed: [v IS JSON IS TRUE gave 42601 and not 0A000](testing/unsupported-test-chain-is-syntax-error.md)
 
 ## transactions
@@ -943,6 +951,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [The second strpos($1, word) of a statement matched case](types/citext-reused-parameter-matches-case.md)
 - fixed: [strpos and replace matched case if only a later argument was citext](types/citext-second-argument-matches-case.md)
 - fixed: [COLLATE "default" was ignored on a column of a domain](types/collate-default-ignored-on-domain-column.md)
+- fixed: [CREATE TABLE AS stored a parameter that violates its domain](types/create-table-as-stores-invalid-domain-value.md)
 - fixed: [A cast to a domain was not immutable](types/domain-cast-not-immutable.md)
 - fixed: [A volatile domain check ran twice](types/domain-check-of-parameter-runs-twice.md)
 - fixed: [A domain's check used the collation of the domain](types/domain-check-uses-declared-collation.md)
@@ -954,6 +963,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [An open transaction read a new enum label as empty](types/enum-behind-domain-reads-empty-label.md)
 - fixed: [A comparison with a domain over an enum checked the other operand](types/enum-domain-comparison-fails.md)
 - fixed: [Variables kept the labels that their enum had at the start of the call](types/enum-variable-keeps-labels-after-rename.md)
+- fixed: [EXECUTE did not check an argument whose inferred type is a domain](types/execute-skips-domain-check.md)
 - fixed: [A result lost its domain but kept the scale, or lost a domain that PostgreSQL keeps](types/expression-over-domain-keeps-its-scale.md)
 - **partly fixed**: [citext outside the search path made every IMMUTABLE routine four times slower](types/immutable-routine-slow-with-hidden-citext.md)
 - fixed: [A row that an index converts to a stricter domain could not be deleted](types/index-on-domain-blocks-delete.md)
@@ -968,6 +978,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - **open**: [The argument of a routine loses its collation](types/routine-argument-loses-collation.md)
 - fixed: [Routines ignored the precision of a domain](types/routine-ignores-domain-precision.md)
 - fixed: [A routine rejected the NULL of an outer join under a NOT NULL domain](types/routine-rechecks-null-of-domain.md)
+- **open**: [The second use of a parameter skips a volatile domain check](types/second-use-of-parameter-skips-volatile-domain-check.md)
 - fixed: [After DROP DOMAIN, a query through an index returned a deleted row](types/stale-domain-index-read-after-drop-domain.md)
 - fixed: [An IN list chose its type by slots, not by column references](types/stored-in-list-of-columns.md)
 - **partly fixed**: [A stored value failed the NOT VALID check of its own domain](types/stored-value-fails-unvalidated-domain-check.md)
