@@ -305,11 +305,12 @@ func TestLoadHoldsTablesNamedBesideUpsertOrDynamicSQL(t *testing.T) {
 	}
 }
 
+const createDomain = `CREATE FUNCTION count_records() RETURNS bigint STABLE RETURN (SELECT count(*) FROM records);
+	CREATE DOMAIN amount AS int CHECK (VALUE >= count_records());`
+
 func TestLoadHoldsTablesThatItReachesIndirectly(t *testing.T) {
 	markParallel(t)
 	const replaceTrigger = "CREATE OR REPLACE FUNCTION archive_row() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN %s; RETURN NEW; END$$"
-	const createDomain = `CREATE FUNCTION count_records() RETURNS bigint STABLE RETURN (SELECT count(*) FROM records);
-		CREATE DOMAIN amount AS int CHECK (VALUE >= count_records());`
 	for name, setup := range map[string]string{
 		"domain":                    createDomain + "ALTER TABLE loaded ALTER id TYPE amount",
 		"cast in a check":           createDomain + "ALTER TABLE loaded ADD CHECK (id::amount IS NOT NULL)",
@@ -359,5 +360,30 @@ func TestKnownBugConcurrentIndexAbortsCopyWhoseDynamicSQLUsesTable(t *testing.T)
 		finishLoad := s.startLoad()
 		migrator.requireRows("CREATE INDEX CONCURRENTLY ON archive (id)")
 		require.Equal(t, "40001", getSQLState(finishLoad()))
+	})
+}
+
+// See journal/bugs/schema-changes/view-row-type-of-load-is-not-held.md.
+func TestKnownBugAddColumnAbortsCopyThatCastsToRowTypeOfView(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		migrator := s.openSession(createLoadTables, "CREATE TABLE records (id int)",
+			createDomain+"CREATE VIEW offers AS SELECT NULL::amount AS price; ALTER TABLE loaded ADD CHECK (ROW(id)::offers IS NOT NULL)")
+		finishLoad := s.startLoad()
+		migrator.requireRows("ALTER TABLE records ADD note text")
+		require.Equal(t, "40001", getSQLState(finishLoad()))
+	})
+}
+
+// See journal/bugs/schema-changes/regclass-default-of-load-holds-unrelated-table.md.
+func TestKnownBugRegclassDefaultMakesCopyHoldUnusedTable(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		migrator := s.openSession(createLoadTables, "CREATE TABLE records (id int)",
+			createDomain+"CREATE TABLE offers (price amount); ALTER TABLE loaded ALTER rate SET DEFAULT 'offers'::regclass::oid::int")
+		finishLoad := s.startLoad()
+		migration := migrator.startScript("ALTER TABLE records ADD note text")
+		time.Sleep(2 * time.Second)
+		migration.requireBlocked(t)
+		require.NoError(t, finishLoad())
+		require.NoError(t, migration.wait(t))
 	})
 }

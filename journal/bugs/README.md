@@ -710,6 +710,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [ALTER TABLE validated a half-converted table](schema-changes/alter-types-validates-between-commands.md)
 - fixed: [ANALYZE failed on a lock of its own transaction](schema-changes/analyze-waits-for-own-transaction.md)
 - fixed: [Reads of system tables were not validated](schema-changes/catalog-reads-not-validated.md)
+- **open**: [The repeated read of a system table panics when it yields](schema-changes/catalog-recheck-panics-at-yield.md)
 - fixed: [Dropping and adding a column shifted the fields of stored rows](schema-changes/column-change-shifts-stored-row-constructor.md)
 - fixed: [CREATE INDEX CONCURRENTLY aborted writers](schema-changes/concurrent-index-build-aborts-writers.md)
 - fixed: [A concurrent index build skipped an open writer after a connection reset](schema-changes/concurrent-index-skips-writer-after-connection-reset.md)
@@ -749,6 +750,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A definition with `(a IN (1, 7)) IN (true)` failed with 0A000](schema-changes/nested-in-cannot-be-stored.md)
 - fixed: [A view lost the clauses of a subquery with the alias original_columns](schema-changes/projection-alias-drops-clauses.md)
 - fixed: [A publication had no description, and attndims was always 1](schema-changes/publication-comment-and-array-dimensions-are-wrong-in-catalog.md)
+- **open**: [A regclass default makes a load hold a table that it never uses](schema-changes/regclass-default-of-load-holds-unrelated-table.md)
 - fixed: [A rename changed the meaning of a view](schema-changes/rename-changes-view-meaning.md)
 - fixed: [After RENAME COLUMN, a routine deleted every row](schema-changes/rename-column-binds-parameter-deletes-all-rows.md)
 - fixed: [RENAME COLUMN broke a view that selected the column as (s).title](schema-changes/rename-column-breaks-view-with-field-selection.md)
@@ -777,6 +779,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A type change gave the constants of an IN list the new type](schema-changes/type-change-retypes-in-list-of-check.md)
 - fixed: [Any schema change aborted a writer that had read a system table](schema-changes/unrelated-schema-change-aborts-catalog-reader.md)
 - fixed: [A view compared a table with itself](schema-changes/view-drops-schema-of-column-reference.md)
+- **open**: [A load does not hold a table that it reaches through a view's row type](schema-changes/view-row-type-of-load-is-not-held.md)
 - fixed: [Widening a column was refused under a routine that only returns the table's rows](schema-changes/widening-result-table-column-is-refused.md)
 
 ## sequences
