@@ -48,17 +48,6 @@ func TestKnownBugAddColumnAbortsWriterThatListedColumns(t *testing.T) {
 	})
 }
 
-// See journal/bugs/schema-changes/catalog-recheck-panics-at-yield.md.
-func TestKnownBugUnrelatedTableAbortsWriterWhoseCatalogReadYields(t *testing.T) {
-	for condition, expectedSQLState := range map[string]string{"relname = 'counters'": "", "relname = ANY ('{counters,seats}')": "40001"} {
-		runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
-			writer := s.openSession("BEGIN", "SELECT count(*) FROM pg_class WHERE "+condition, "INSERT INTO counters VALUES (5, 0)")
-			s.openSession("CREATE TABLE unrelated ()")
-			require.Equal(t, expectedSQLState, getSQLState(writer.startScript("COMMIT").wait(t)), condition)
-		})
-	}
-}
-
 // See journal/bugs/cluster/writer-waits-for-copy-of-unreachable-node.md.
 func TestKnownBugWriteSentToFailedNodeWaitsForSeal(t *testing.T) {
 	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {

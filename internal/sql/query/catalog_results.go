@@ -21,6 +21,8 @@ func (r catalogReader) GetCatalog() *kv.Catalog { return r.catalog }
 
 func (catalogReader) UseCatalog([]kv.ObjectID) {}
 
+func (catalogReader) ValidateOverdueReads(context.Context) error { return nil }
+
 // UseCatalogResult implements pgcatalog.Host.
 func (r *Runtime) UseCatalogResult(isUnchanged func(later pgcatalog.Host) bool) {
 	names, err := r.getNamespace()
@@ -40,6 +42,7 @@ func (r *Runtime) UseCatalogResult(isUnchanged func(later pgcatalog.Host) bool) 
 			return false
 		}
 		later.namespace, later.catalogSource = bind.GetNamespace(version, path, version.GetAccess(role), types.NoConflict), source
-		return isUnchanged(later)
+		// The end of ctx fails the filters of the read, which can make different results look equal.
+		return isUnchanged(later) && ctx.Err() == nil
 	})
 }

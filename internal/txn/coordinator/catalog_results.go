@@ -10,7 +10,7 @@ import (
 // maxCatalogResultCount bounds the checks that a transaction keeps. Further results depend on their objects as a whole.
 const maxCatalogResultCount = 1024
 
-// commitRecheckTimeout bounds the checks that a commit starts under the join lock, for which all schema changes and new nodes wait.
+// commitRecheckTimeout bounds the checks of a commit under the join lock, for which all schema changes and new nodes wait.
 const commitRecheckTimeout = 250 * time.Millisecond
 
 // UseCatalogResult implements kv.Txn.
@@ -25,12 +25,8 @@ func (t *Txn) UseCatalogResult(objects []kv.ObjectID, isUnchanged func(context.C
 }
 
 // recheckCatalogResults exempts each result that the node's latest catalog gives too from the changes up to that catalog.
+// It stops at the end of ctx; validation fails for the results that it omits.
 func (t *Txn) recheckCatalogResults(ctx context.Context) {
-	t.recheckCatalogResultsUntil(ctx, time.Time{})
-}
-
-// recheckCatalogResultsUntil starts no check after deadline, unless that is zero. Validation fails for the results that it omits.
-func (t *Txn) recheckCatalogResultsUntil(ctx context.Context, deadline time.Time) {
 	use := &t.catalog
 	if use.ResultCount == 0 || t.local.HasLatestCatalog() {
 		return
@@ -43,7 +39,7 @@ func (t *Txn) recheckCatalogResultsUntil(ctx context.Context, deadline time.Time
 	// Another database can commit a change while t has its own.
 	version, changeCount := latest.catalog.Committed, 0
 	for _, used := range t.local.ListOutdatedResults() {
-		if !deadline.IsZero() && time.Now().After(deadline) {
+		if ctx.Err() != nil {
 			return
 		}
 		if used.ChangeCount != changeCount {
@@ -71,6 +67,8 @@ func (t *Txn) validateCatalogResults(ctx context.Context, recheckTimeout time.Du
 	if !t.catalog.HasResults {
 		return nil
 	}
-	t.recheckCatalogResultsUntil(ctx, time.Now().Add(recheckTimeout))
+	ctx, cancel := context.WithTimeout(ctx, recheckTimeout)
+	defer cancel()
+	t.recheckCatalogResults(ctx)
 	return t.local.ValidateCatalogResults()
 }

@@ -5,7 +5,7 @@ Found by an independent tester (a model). A writer reads `pg_class WHERE relname
 **Cause.** A commit repeats such a read in the latest catalog, with a `catalogReader` as its transaction. `Execution.Yield` calls `ValidateOverdueReads`, which that inherits from a nil `kv.Txn`.
 The panic is recovered and discarded, and the result counts as changed, so the error is safe.
 
-**Open.** No fix was tried. Implementing the method is not enough: the panic is also what ends a slow check under the join lock, whose 250 ms are tested only between checks.
-The method must fail after that deadline, and `formatUsedValues` must then report a change, although it otherwise keeps a row whose filter fails. The recovered panic should be logged.
+**Fix.** `catalogReader` has the method. That alone would have been wrong: the panic was also what ended a slow check under the join lock, whose 250 ms were tested only between checks.
+They are now the deadline of the check's context. A read keeps a row whose filter fails, so a check whose context has ended counts as changed.
 
-**Test.** `sim.TestKnownBugUnrelatedTableAbortsWriterWhoseCatalogReadYields`.
+**Test.** `sim.TestCatalogReadThatYieldsConflictsOnlyWithChangeOfItsResult`.
