@@ -710,6 +710,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [ALTER TABLE validated a half-converted table](schema-changes/alter-types-validates-between-commands.md)
 - fixed: [ANALYZE failed on a lock of its own transaction](schema-changes/analyze-waits-for-own-transaction.md)
 - fixed: [Reads of system tables were not validated](schema-changes/catalog-reads-not-validated.md)
+- fixed: [The repeated read of a system table continued after its deadline](schema-changes/catalog-recheck-continues-after-deadline.md)
 - fixed: [The repeated read of a system table panics when it yields](schema-changes/catalog-recheck-panics-at-yield.md)
 - fixed: [Dropping and adding a column shifted the fields of stored rows](schema-changes/column-change-shifts-stored-row-constructor.md)
 - fixed: [CREATE INDEX CONCURRENTLY aborted writers](schema-changes/concurrent-index-build-aborts-writers.md)

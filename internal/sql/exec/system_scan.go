@@ -48,8 +48,12 @@ func listRows(s *plan.SystemScan, f *Frame) ([][]types.Value, error) {
 }
 
 // formatUsedValues returns the used columns of the rows that no filter rejects, with "" before each row.
+// It returns nil once the context has ended, because a commit can hold the join lock meanwhile.
 func formatUsedValues(s *plan.SystemScan, f *Frame, rows [][]types.Value) (values []string) {
 	for _, row := range rows {
+		if f.Execution.Context.Err() != nil {
+			return nil
+		}
 		f.restoreSlots(s.Slots, row)
 		if slices.ContainsFunc(s.Filters, func(filter *tree.Expression) bool {
 			value, err := f.Evaluate(filter)
