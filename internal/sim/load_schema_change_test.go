@@ -317,6 +317,9 @@ func TestLoadHoldsTablesThatItReachesIndirectly(t *testing.T) {
 		"cast in a default":         createDomain + "CREATE DOMAIN price AS amount; ALTER TABLE loaded ALTER rate SET DEFAULT (('{3}'::int[])::price[])[1]",
 		"field of a composite type": createDomain + "CREATE TYPE offer AS (price amount); ALTER TABLE loaded ADD CHECK (ROW(id)::offer IS NOT NULL)",
 		"row type of a table":       createDomain + "CREATE TABLE offers (price amount); ALTER TABLE loaded ADD CHECK (ROW(id)::offers IS NOT NULL)",
+		"row type of a view":        createDomain + "CREATE VIEW offers AS SELECT NULL::amount AS price; ALTER TABLE loaded ADD CHECK (ROW(id)::offers IS NOT NULL)",
+		"array of a renamed row type": createDomain + `CREATE TABLE offers (price amount);
+			ALTER TABLE loaded ADD CHECK (ARRAY[ROW(id)]::_offers IS NOT NULL AND 'offers'::regclass IS NOT NULL); ALTER TABLE offers RENAME TO "Bids"`,
 		"trigger condition": createDomain + `CREATE FUNCTION keep_row() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN RETURN NEW; END$$;
 			CREATE TRIGGER keep BEFORE INSERT ON loaded FOR EACH ROW WHEN (NEW.id::amount IS NOT NULL) EXECUTE FUNCTION keep_row()`,
 		"referential action": `CREATE TABLE shows (id int PRIMARY KEY); CREATE TABLE dates (id int PRIMARY KEY REFERENCES shows ON DELETE CASCADE);
@@ -363,27 +366,13 @@ func TestKnownBugConcurrentIndexAbortsCopyWhoseDynamicSQLUsesTable(t *testing.T)
 	})
 }
 
-// See journal/bugs/schema-changes/view-row-type-of-load-is-not-held.md.
-func TestKnownBugAddColumnAbortsCopyThatCastsToRowTypeOfView(t *testing.T) {
+func TestRegclassDefaultMakesLoadHoldNoTable(t *testing.T) {
 	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
-		migrator := s.openSession(createLoadTables, "CREATE TABLE records (id int)",
-			createDomain+"CREATE VIEW offers AS SELECT NULL::amount AS price; ALTER TABLE loaded ADD CHECK (ROW(id)::offers IS NOT NULL)")
+		migrator := s.openSession(createLoadTables, "CREATE TABLE records (id int); SET lock_timeout = '1s'",
+			createDomain+`CREATE TABLE offers (price amount); CREATE VIEW prices AS TABLE offers;
+			ALTER TABLE loaded ADD source oid DEFAULT 'offers'::regclass CHECK (source <> 'prices'::regclass)`)
 		finishLoad := s.startLoad()
 		migrator.requireRows("ALTER TABLE records ADD note text")
-		require.Equal(t, "40001", getSQLState(finishLoad()))
-	})
-}
-
-// See journal/bugs/schema-changes/regclass-default-of-load-holds-unrelated-table.md.
-func TestKnownBugRegclassDefaultMakesCopyHoldUnusedTable(t *testing.T) {
-	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
-		migrator := s.openSession(createLoadTables, "CREATE TABLE records (id int)",
-			createDomain+"CREATE TABLE offers (price amount); ALTER TABLE loaded ALTER rate SET DEFAULT 'offers'::regclass::oid::int")
-		finishLoad := s.startLoad()
-		migration := migrator.startScript("ALTER TABLE records ADD note text")
-		time.Sleep(2 * time.Second)
-		migration.requireBlocked(t)
 		require.NoError(t, finishLoad())
-		require.NoError(t, migration.wait(t))
 	})
 }

@@ -101,12 +101,12 @@ func listSourcesOfRoutines(version *catalog.Catalog, path catalog.SearchPath, ta
 	var oids []types.OID
 	addExpression := func(expression *catalog.Expression) {
 		if expression != nil {
-			oids = append(oids, expression.Dependencies...)
+			oids = append(oids, listEvaluatedDependencies(version, expression)...)
 		}
 	}
 	addChecks := func(checks []*catalog.Check) {
 		for _, check := range checks {
-			oids = append(oids, check.Expression.Dependencies...)
+			addExpression(&check.Expression)
 		}
 	}
 	addType := func(t *types.Type) {
@@ -141,15 +141,23 @@ func listSourcesOfRoutines(version *catalog.Catalog, path catalog.SearchPath, ta
 			addExpression(object.Default)
 			addChecks(object.Checks)
 			addType(object.Base.Type)
-		case *catalog.Table:
-			for _, column := range object.Columns {
-				addType(column.Type)
-			}
-		case *catalog.Composite:
-			for _, field := range object.RowType.Fields {
+		case *catalog.Table, *catalog.View, *catalog.Composite:
+			for _, field := range catalog.GetDefinedType(object).Fields {
 				addType(field.Type)
 			}
 		}
 	}
 	return sources, path
+}
+
+// listEvaluatedDependencies returns the Dependencies of expression without the tables and views that only a literal names, as one of
+// regclass does. An expression has no subquery, so it can use any other one only as a row type.
+func listEvaluatedDependencies(version *catalog.Catalog, expression *catalog.Expression) []types.OID {
+	return collect.Filter(expression.Dependencies, func(oid types.OID) bool {
+		switch object := version.GetObject(oid).(type) {
+		case *catalog.Table, *catalog.View:
+			return version.MayNameObject(expression.Text, object)
+		}
+		return true
+	})
 }

@@ -198,6 +198,12 @@ func (c *Catalog) MayRunDynamicSQL(text string) bool {
 	return !isComplete
 }
 
+// MayNameObject reports whether an identifier of text may name object or its array type.
+func (c *Catalog) MayNameObject(text string, object Object) bool {
+	named, isComplete := c.listNamedObjects(text)
+	return !isComplete || slices.Contains(named, any(object))
+}
+
 // listReached returns the objects and texts that source can use directly. isComplete is false if there may be others.
 func (c *Catalog) listReached(source any) (reached []any, isComplete bool) {
 	switch source := source.(type) {

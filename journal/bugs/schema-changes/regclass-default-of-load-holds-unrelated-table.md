@@ -1,9 +1,10 @@
-# A regclass default makes a load hold a table that it never uses
+# A regclass default made a load hold a table that it never used
 
-Found by an independent tester (a model). The loaded table has `DEFAULT 'offers'::regclass`, and a column of `offers` has a domain whose check reads another table. `ADD COLUMN` on that waits until the `COPY` ends. It did not in 0.5.0.
+Found by an independent tester (a model). The loaded table had `DEFAULT 'offers'::regclass`, and a column of `offers` had a domain whose check read another table. `ADD COLUMN` on that waited until the `COPY` ended. It did not in 0.5.0.
 
-**Cause.** By reading: since [it follows row types](trigger-condition-domain-of-load-is-not-held.md), `listSourcesOfRoutines` takes every dependency on a table for a use of its row type.
+**Cause.** Once [it followed row types](trigger-condition-domain-of-load-is-not-held.md), `listSourcesOfRoutines` took every dependency on a table for a use of its row type. A stored expression does not record why it has a dependency.
 
-**Open.** No fix was tried. The earlier one stays, because a wait is better than an aborted load.
+**Fix.** A cast names its type with an identifier, and a `regclass` constant with a literal, so the search follows a table or view only if an identifier of the expression names it or its array type. Routines supply their own argument and result types.
+A column with the table's name still counts, which can only cause the wait.
 
-**Test.** `sim.TestKnownBugRegclassDefaultMakesCopyHoldUnusedTable`.
+**Test.** `sim.TestRegclassDefaultMakesLoadHoldNoTable`; `sim.TestLoadHoldsTablesThatItReachesIndirectly` has an expression with both uses.

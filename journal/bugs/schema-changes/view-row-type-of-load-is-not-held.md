@@ -1,9 +1,11 @@
-# A load does not hold a table that it reaches through a view's row type
+# A load did not hold a table that it reached through a view's row type
 
-Found by an independent tester (a model). The loaded table has `CHECK (ROW(id)::offers IS NOT NULL)`, and a column of the view `offers` has a domain whose check reads another table. `ADD COLUMN` on that commits, and the `COPY` gets `40001`.
+Found by an independent tester (a model). The loaded table had `CHECK (ROW(id)::offers IS NOT NULL)`, and a column of the view `offers` had a domain whose check read another table. `ADD COLUMN` on that committed, and the `COPY` got `40001`.
 
-**Cause.** By reading: `listSourcesOfRoutines` follows the row types of tables and composite types, but not of views.
+**Cause.** `listSourcesOfRoutines` followed the row types of tables and composite types, but not of views.
 
-**Open.** No fix was tried.
+**Fix.** One case follows the fields of all three.
 
-**Test.** `sim.TestKnownBugAddColumnAbortsCopyThatCastsToRowTypeOfView`.
+**Cost.** The change waits for such a load.
+
+**Test.** `sim.TestLoadHoldsTablesThatItReachesIndirectly`.
