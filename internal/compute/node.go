@@ -109,6 +109,8 @@ type Config struct {
 	Switches      tuning.Switches
 	ObserveRecord func(hlc.Timestamp, *nodestate.Record)
 	ObserveCommit func(sessionPID uint32, requestID []byte)
+	// ConfigureEngine, which is for tests and may be nil, changes the limits of the engine before it starts.
+	ConfigureEngine func(*txn.Config)
 
 	// stagedFiles is set by Stage.
 	stagedFiles *lsm.Store
@@ -183,7 +185,7 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 		ReportOverload: n.ReportOverload, WaitForIdle: config.WaitForIdle, SimulateWork: config.SimulateWork,
 	})
 	context.AfterFunc(n.ctx, scheduler.Close)
-	n.Engine = txn.NewEngine(n.ctx, txn.Config{
+	engineConfig := txn.Config{
 		Scheduler: scheduler, Store: n.Store, Switches: config.Switches, ObserveRecord: config.ObserveRecord,
 		Node: n.ID, Clock: clock, Log: log, Cluster: n.cluster, Pool: pool, Seed: config.Seed, Fail: n.stop,
 		Files:               n.openFiles(),
@@ -191,7 +193,11 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 		MeasureHeapExcess:   types.MeasureHeapExcess,
 		MaxUnflushedBytes:   config.MemoryBytes / unflushedDivisor,
 		MaxIdleHistoryBytes: config.MemoryBytes + config.FixedMemoryBytes,
-	})
+	}
+	if config.ConfigureEngine != nil {
+		config.ConfigureEngine(&engineConfig)
+	}
+	n.Engine = txn.NewEngine(n.ctx, engineConfig)
 	reporter := &activity.Service{Pool: pool, Cluster: n.cluster, ListLockWaits: n.Engine.ListLockWaits}
 	connector := &subscription.Connector{Configure: config.ConfigurePublisher, ReadSystemID: n.cluster.ReadSystemID}
 	sqlEngine := sql.NewEngine(n.Engine, sql.Options{

@@ -12,6 +12,7 @@ import (
 	"spate/internal/objstore/layout"
 	"spate/internal/objstore/memstore"
 	"spate/internal/sql/table"
+	"spate/internal/txn"
 )
 
 // overlapUpdates runs first in a transaction on two nodes, and second while the other node's vote is not durable. Both change row 0.
@@ -90,10 +91,9 @@ func TestCounterUpdateLeavesLargestRowValid(t *testing.T) {
 }
 
 func TestCounterUpdateWaitsForOverdueFlush(t *testing.T) {
-	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+	runSQLScenarioWithEngineConfig(t, func(config *txn.Config) { config.MaxUnflushedBytes = 1 }, func(t *testing.T, s *sqlScenario) {
 		session := s.openSession()
 		files := s.holdRequests(matchObjects(s.nodes[0].Process, objstore.OpPut, layout.File, memstore.BeforeEffect))
-		s.nodes[0].Engine.MaxUnflushedBytes = 1
 		session.mustRunScript("UPDATE counters SET total = total + 1 WHERE id = 0")
 		update := session.startScript("UPDATE counters SET total = total + 1 WHERE id = 0")
 		update.requireBlocked(t)

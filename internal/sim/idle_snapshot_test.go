@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"spate/internal/txn"
 )
 
 const (
@@ -15,11 +17,10 @@ const (
 	insertDocuments = "INSERT INTO %s (body) SELECT repeat('x', 50000) FROM generate_series(1, %d)"
 )
 
+func limitIdleHistory(config *txn.Config) { config.MaxIdleHistoryBytes = idleHistoryBytes }
+
 // openIdleTransaction returns a session whose transaction has read no table of createLoadedTables.
 func (s *sqlScenario) openIdleTransaction() sqlSession {
-	for _, node := range s.ListNodes() {
-		node.Engine.MaxIdleHistoryBytes = idleHistoryBytes
-	}
 	s.openSession(createLoadedTables)
 	return s.openSession("BEGIN", "SELECT total FROM counters")
 }
@@ -28,7 +29,7 @@ func TestIdleTransactionRetainsBoundedStorageOfDroppedTables(t *testing.T) {
 	markParallel(t)
 	for name, rowCount := range map[string]int{"flushed": 20, "ingested": 200} {
 		t.Run(name, func(t *testing.T) {
-			runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+			runSQLScenarioWithEngineConfig(t, limitIdleHistory, func(t *testing.T, s *sqlScenario) {
 				idle, writer := s.openIdleTransaction(), s.openSession()
 				for range 600 / rowCount { // 30 MB
 					writer.requireRows(fmt.Sprintf(insertDocuments, "staging", rowCount))
@@ -47,7 +48,7 @@ func TestIdleTransactionRetainsBoundedStorageOfDroppedTables(t *testing.T) {
 }
 
 func TestIdleTransactionKeepsSnapshotBesideLoadAndDropsOfSmallTables(t *testing.T) {
-	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+	runSQLScenarioWithEngineConfig(t, limitIdleHistory, func(t *testing.T, s *sqlScenario) {
 		idle, writer := s.openIdleTransaction(), s.openSession()
 		for range 30 {
 			writer.requireRows(fmt.Sprintf(insertDocuments, "documents", 20))

@@ -9,11 +9,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"spate/internal/cluster"
+	"spate/internal/compute"
 	"spate/internal/engine/nodestate"
 	"spate/internal/kv/keys"
 	"spate/internal/objstore"
 	"spate/internal/objstore/layout"
 	"spate/internal/objstore/memstore"
+	"spate/internal/txn"
 )
 
 // sqlScenario adds one proxy and the table counters to a scenario. Node i owns row i, whose total is 0.
@@ -26,6 +28,13 @@ type sqlScenario struct {
 
 func runSQLScenario(t *testing.T, test func(*testing.T, *sqlScenario)) {
 	runSQLScenarioWithOptions(t, getScenarioOptions(), test)
+}
+
+// runSQLScenarioWithEngineConfig applies configure to each node before it starts, because a running engine reads its Config without a lock.
+func runSQLScenarioWithEngineConfig(t *testing.T, configure func(*txn.Config), test func(*testing.T, *sqlScenario)) {
+	options := getScenarioOptions()
+	options.ConfigureNode = func(config *compute.Config) { config.ConfigureEngine = configure }
+	runSQLScenarioWithOptions(t, options, test)
 }
 
 func runSQLScenarioWithOptions(t *testing.T, options Options, test func(*testing.T, *sqlScenario)) {

@@ -5,16 +5,15 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"spate/internal/txn"
 )
 
 // The limit on what a validation loads causes the needless 40001. This test passes while that shows.
 func TestKnownBugValidationOfManyUncachedRowsFails(t *testing.T) {
-	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+	runSQLScenarioWithEngineConfig(t, func(config *txn.Config) { config.MaxTransactionBytes = 1 << 20 }, func(t *testing.T, s *sqlScenario) {
 		writer := s.openSession("CREATE TABLE documents (id serial PRIMARY KEY, rank int, body text)", "CREATE TABLE reports (id int)")
 		reader := s.openSession()
-		for _, node := range s.ListNodes() {
-			node.Engine.MaxTransactionBytes = 1 << 20
-		}
 		// scanDuringInserts leaves reader in a transaction that does not conflict with the inserted rows, which are not cached.
 		scanDuringInserts := func(batchCount int) {
 			reader.requireRows("BEGIN")

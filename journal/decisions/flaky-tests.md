@@ -89,3 +89,12 @@ For the first, a changed copy checked the history before it compared the counts.
 The shortage is the cause: each test is an open loop that needs 2 or more cores, the two failures recur once it has fewer, and none showed a wrong result or a loss. No promise covers throughput without CPU time. The tests are unchanged.
 
 One observation is not explained by the shortage alone. With over 20,000 PUTs in flight, the storage client's CPU time per request rose from 0.17 to 1.1 ms, so the one core completed far fewer than its capacity. That was not profiled.
+
+## A limit written into a running engine
+
+CI refused b5ab81e3, which had passed it locally, for a data race in `TestIdleTransactionRetainsBoundedStorageOfDroppedTables`. The test lowered `MaxIdleHistoryBytes` of running nodes, whose checkpoints read it without a lock.
+The product never writes that field. The detector reports the pair only if no other synchronization happens to order them: in none of 40 runs, and then in 8 of 400.
+The cut-off report first misled: it named a line of `compute.Start` that creates the SQL engine, which starts no goroutine.
+
+Two more tests wrote `MaxUnflushedBytes` and `MaxTransactionBytes` in the same way. All three now set their limit through `compute.Config.ConfigureEngine`, before the engine starts, with the same values, workloads and seeds.
+One green run says little about a test that fails once in fifty.
