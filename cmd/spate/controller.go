@@ -119,7 +119,7 @@ func (f *witnessFlags) applyToConfig(config *controller.Config) (err error) {
 	}
 	bound := *config.Listener.Addr().(*net.TCPAddr)
 	bound.Port = f.port
-	if config.WitnessListener, err = config.Network.Listen(bound.String()); err != nil {
+	if config.WitnessListener, err = listenWithRetry(config.Network, bound.String()); err != nil {
 		return fmt.Errorf("--witness-port: %w", err)
 	}
 	host, _, _ := net.SplitHostPort(config.Address) // listenForPeers returns host:port

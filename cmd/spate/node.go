@@ -13,10 +13,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"spate/internal/base/cpu"
+	"spate/internal/cluster/witness"
 	"spate/internal/objstore"
 	"spate/internal/ops/datadir"
 	"spate/internal/ops/dev"
 	"spate/internal/ops/metrics"
+	"spate/internal/ops/upgrade"
 	"spate/internal/rpc"
 )
 
@@ -115,9 +117,16 @@ func (f *nodeFlags) connect(ctx context.Context) (*objstore.Reliable, rpc.Networ
 	return reliable, network, err
 }
 
+// listenWithRetry outlasts a witness.Host that holds the port to confirm the exit of this process's predecessor.
+func listenWithRetry(network rpc.Network, address string) (net.Listener, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), 2*witness.MaxPortHoldTime)
+	defer cancel()
+	return upgrade.ListenWhenFree(ctx, func() (net.Listener, error) { return network.Listen(address) })
+}
+
 // listenForPeers returns the listener for other nodes and the address that they should dial.
 func (f *nodeFlags) listenForPeers(network rpc.Network) (net.Listener, string, error) {
-	listener, err := network.Listen(f.listen)
+	listener, err := listenWithRetry(network, f.listen)
 	if err != nil {
 		return nil, "", fmt.Errorf("--listen: %w", err)
 	}

@@ -11,6 +11,9 @@ import (
 	"spate/internal/rpc"
 )
 
+// MaxPortHoldTime bounds the time for which a Host listens on the port of an exited process.
+const MaxPortHoldTime = revokeTimeout
+
 // Host confirms that an earlier process on this machine has exited, by taking over its address.
 type Host struct {
 	Network rpc.Network
@@ -40,7 +43,7 @@ func (h Host) confirmExit(ctx context.Context, process *Process) error {
 	}
 	var server sync.WaitGroup
 	defer server.Wait()
-	ctx, cancel := context.WithTimeout(ctx, revokeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, MaxPortHoldTime)
 	defer cancel()
 	listener, err := h.Network.Listen(net.JoinHostPort(getAddressHost(h.ListenAddress), port))
 	if err == nil {
