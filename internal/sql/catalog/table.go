@@ -117,6 +117,8 @@ type Index struct {
 	// Method is empty for a B-tree.
 	Method IndexMethod `json:",omitempty"`
 	Keys   []*IndexKey
+	// Options holds the storage parameters as name=value. Releases before 0.6.0 stored none.
+	Options []string `json:",omitempty"`
 	// Include lists the further columns that the entries of a secondary index hold.
 	Include          []row.ColumnID `json:",omitempty"`
 	Unique           bool           `json:",omitempty"`

@@ -49,7 +49,7 @@ func (e *editor) defineIndex(statement *ast.IndexStmt, label string) (_ *catalog
 	}
 	index := &catalog.Index{
 		Header: catalog.Header{OID: e.allocateOIDs(1), Name: statement.Idxname}, Table: e.table, Method: method,
-		Unique: statement.Unique, NullsNotDistinct: statement.NullsNotDistinct,
+		Unique: statement.Unique, NullsNotDistinct: statement.NullsNotDistinct, Options: listIndexOptions(method, statement.Options),
 	}
 	var names []string
 	for position, node := range slices.Concat(statement.IndexParams, statement.IndexIncludingParams) {

@@ -62,6 +62,22 @@ func checkIndexOption(method catalog.IndexMethod, option *ast.DefElem) error {
 	return nil
 }
 
+// listIndexOptions returns the Options of an index of method from its validated nodes. It omits what PostgreSQL would refuse in a dump:
+// a parameter of tables, one with a namespace, and the earlier value of a repeated one.
+func listIndexOptions(method catalog.IndexMethod, nodes []*ast.Node) (options []string) {
+	for _, node := range nodes {
+		option := node.GetDefElem()
+		if name := option.Defname; option.Defnamespace == "" && (method != "" || name == "fillfactor" || name == "deduplicate_items") {
+			options = append(deleteOption(options, name), name+"="+getOptionText(option))
+		}
+	}
+	return options
+}
+
+func deleteOption(options []string, name string) []string {
+	return slices.DeleteFunc(options, func(option string) bool { return strings.HasPrefix(option, name+"=") })
+}
+
 func newUnknownOptionError(name string) error {
 	return sqlerr.New(sqlerr.InvalidParameterValue, `unrecognized parameter "%s"`, name)
 }
@@ -88,7 +104,7 @@ func (e *editor) resetOptions(options []*ast.Node) error {
 		if name == partitionGroupOption && !e.isNew {
 			return sqlerr.NewUnsupported("changing %s", partitionGroupOption)
 		}
-		e.table.Options = slices.DeleteFunc(e.table.Options, func(option string) bool { return strings.HasPrefix(option, name+"=") })
+		e.table.Options = deleteOption(e.table.Options, name)
 	}
 	return nil
 }

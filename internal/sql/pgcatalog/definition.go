@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"spate/internal/base/collect"
 	"spate/internal/kv/row"
 	"spate/internal/sql/builtin"
 	"spate/internal/sql/catalog"
@@ -182,10 +183,21 @@ func (r Resolver) formatIndex(index *catalog.Index, isPretty bool) string {
 	tableName := chooseValue(isPretty, r.formatName(index.Table.OID), r.formatQualifiedName(&index.Table.Header)).(string)
 	text := "CREATE " + includeIf(index.IsDeclaredUnique(), "UNIQUE ") + "INDEX " + types.QuoteIdentifier(index.Name) + " ON " + tableName +
 		" USING " + getMethodName(index.Method) + " (" + strings.Join(elements, ", ") + ")" + formatInclude(index) + includeIf(index.NullsNotDistinct, " NULLS NOT DISTINCT")
+	if len(index.Options) > 0 {
+		text += " WITH (" + strings.Join(collect.Map(index.Options, formatOption), ", ") + ")"
+	}
 	if index.Predicate != nil {
 		text += " WHERE " + printer{Resolver: r, table: index.Table, isPretty: isPretty}.formatExpression(index.Predicate, nil)
 	}
 	return text
+}
+
+// formatOption quotes the value of a storage parameter name=value, unless that is a plain identifier.
+func formatOption(option string) string {
+	if name, value, _ := strings.Cut(option, "="); types.QuoteIdentifier(value) != value {
+		return name + "=" + types.QuoteLiteral(value)
+	}
+	return option
 }
 
 // formatView is pg_get_viewdef.

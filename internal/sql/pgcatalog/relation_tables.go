@@ -25,7 +25,7 @@ func (b *builder) fillClasses() {
 		case *catalog.Composite:
 			details = columns{"reltype": object.RowType.OID, "relfilenode": 0, "relacl": nil}
 		case *catalog.Index:
-			details = columns{"relam": indexMethodOIDs[object.Method]}
+			details = columns{"relam": indexMethodOIDs[object.Method], "reloptions": object.Options}
 		}
 		if b.Catalog.IsTemporary(r.Schema) {
 			details["relpersistence"] = "t"
