@@ -151,3 +151,16 @@ func TestKnownBugSortedCursorWaitsForRowThatItRejects(t *testing.T) {
 		})
 	}
 }
+
+// See journal/bugs/locks/insert-waits-for-absent-key-of-large-transaction.md.
+func TestKnownBugLockOnAbsentKeyOutlastsLockTimeout(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		writer := s.openSession(createTickets, "SET lock_timeout = 20")
+		holder := s.openSession("BEGIN", "INSERT INTO tickets SELECT id, 1 FROM generate_series(500, 4000) id ON CONFLICT DO NOTHING")
+		writer.requireRows("BEGIN; SELECT FROM counters WHERE id = 0")
+		start := time.Now()
+		writer.requireSQLState("40001", "INSERT INTO tickets VALUES (4000); COMMIT")
+		require.InDelta(t, 1.5, time.Since(start).Seconds(), 0.2) // in virtual time
+		holder.requireRows("COMMIT")
+	})
+}

@@ -48,6 +48,24 @@ func TestKnownBugAddColumnAbortsWriterThatListedColumns(t *testing.T) {
 	})
 }
 
+// See journal/bugs/schema-changes/stable-filter-of-system-table-conflicts.md.
+func TestKnownBugStableFilterOfSystemTableConflictsWithRejectedRow(t *testing.T) {
+	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
+		migrator := s.openSession("CREATE SCHEMA other")
+		startWriter := func(index int, filter string) sqlSession {
+			writer := s.openSession("BEGIN", "SELECT tablename FROM pg_tables WHERE "+filter, fmt.Sprintf("INSERT INTO counters VALUES (%d, 0)", 5+index))
+			migrator.requireRows(fmt.Sprintf("CREATE TABLE other.unrelated%d (id int)", index))
+			return writer
+		}
+		startWriter(0, "schemaname = 'public'").requireRows("COMMIT")
+		for index, filter := range []string{
+			"schemaname = ANY (current_schemas(false))", "schemaname IN (SELECT unnest(ARRAY['public']))", `to_jsonb(schemaname) = '"public"'`,
+		} {
+			startWriter(1+index, filter).requireSQLState("40001", "COMMIT")
+		}
+	})
+}
+
 // See journal/bugs/cluster/writer-waits-for-copy-of-unreachable-node.md.
 func TestKnownBugWriteSentToFailedNodeWaitsForSeal(t *testing.T) {
 	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
