@@ -223,6 +223,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [Three accepted schemas were not restored from their dumps](dump/dumps-of-test-schemas-are-not-restored.md)
 - fixed: [A foreign key between different array types did not restore](dump/foreign-key-between-array-types-breaks-dump.md)
 - fixed: [A foreign key to an unlogged table did not restore](dump/foreign-key-to-unlogged-table-breaks-dump.md)
+- fixed: [A dump lacked the storage parameters of an index](dump/index-options-missing-from-dump.md)
 - fixed: [PostgreSQL restored a call as a cast to a type of the same name](dump/later-type-turns-dumped-call-into-cast.md)
 - fixed: [PostgreSQL refused a printed BETWEEN on citext, and a printed grouped view](dump/printed-between-and-grouped-view-are-refused.md)
 - fixed: [A dump added an identity twice](dump/serial-changed-to-identity-breaks-dump.md)
@@ -277,6 +278,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [An idle holder of a shared advisory lock hid a deadlock](locks/idle-advisory-holder-hides-deadlock.md)
 - fixed: [Short holders of FOR KEY SHARE postponed lock_timeout behind an idle one](locks/idle-key-share-holder-escapes-lock-timeout.md)
 - fixed: [An idle holder of FOR KEY SHARE delayed the detection of a deadlock](locks/idle-key-share-holder-hides-deadlock.md)
+- **open**: [An insert waits beyond its lock_timeout for a key that a large transaction has found absent](locks/insert-waits-for-absent-key-of-large-transaction.md)
 - **open**: [An update by a holder of FOR KEY SHARE deadlocks with a waiting change of the key](locks/key-change-deadlocks-with-updating-key-sharer.md)
 - fixed: [An UPDATE of a key starved behind inserts of children](locks/key-change-starves-behind-child-inserts.md)
 - fixed: [A FOR KEY SHARE cursor omitted rows](locks/key-share-cursor-omits-rows.md)
@@ -473,6 +475,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [The wait for a paused node was charged to its successors](operations/paused-node-time-charged-to-successors.md)
 - fixed: [A pinned node count outlived a lower maximum](operations/pin-exceeds-lowered-maximum.md)
 - fixed: [The proxy reran a statement on four nodes that it ended in turn](operations/rerun-ends-every-node.md)
+- fixed: [A restarted node exited with `address already in use`, because a controller held its port](operations/restart-meets-port-of-exit-confirmation.md)
 - fixed: [A period beyond the year 9999 disabled `spate status`](operations/scale-period-after-year-9999-breaks-status.md)
 - fixed: [Nodes converted one local time differently](operations/time-zone-rules-differ-between-nodes.md)
 
@@ -751,7 +754,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A definition with `(a IN (1, 7)) IN (true)` failed with 0A000](schema-changes/nested-in-cannot-be-stored.md)
 - fixed: [A view lost the clauses of a subquery with the alias original_columns](schema-changes/projection-alias-drops-clauses.md)
 - fixed: [A publication had no description, and attndims was always 1](schema-changes/publication-comment-and-array-dimensions-are-wrong-in-catalog.md)
-- **open**: [A regclass default makes a load hold a table that it never uses](schema-changes/regclass-default-of-load-holds-unrelated-table.md)
+- fixed: [A regclass default made a load hold a table that it never used](schema-changes/regclass-default-of-load-holds-unrelated-table.md)
 - fixed: [A rename changed the meaning of a view](schema-changes/rename-changes-view-meaning.md)
 - fixed: [After RENAME COLUMN, a routine deleted every row](schema-changes/rename-column-binds-parameter-deletes-all-rows.md)
 - fixed: [RENAME COLUMN broke a view that selected the column as (s).title](schema-changes/rename-column-breaks-view-with-field-selection.md)
@@ -767,6 +770,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A row variable kept its layout after ALTER TABLE](schema-changes/row-variable-keeps-layout-after-alter.md)
 - fixed: [A new column or concurrent index aborted a COPY whose trigger upserts](schema-changes/schema-change-aborts-copy-with-upsert-trigger.md)
 - fixed: [A body with SELECT * depended on a later column](schema-changes/setof-body-blocks-change-of-added-column.md)
+- **open**: [A writer conflicts with a row of a system table that its filter rejects](schema-changes/stable-filter-of-system-table-conflicts.md)
 - fixed: [A stored literal between a timestamptz and a date changed its value](schema-changes/stored-between-literal-is-pinned-for-one-type.md)
 - fixed: [Stored text lost the qualifier public](schema-changes/stored-expression-loses-public-qualifier.md)
 - fixed: [A subquery in a select list failed with 0A000](schema-changes/subquery-fails-deparse-round-trip.md)
@@ -780,7 +784,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A type change gave the constants of an IN list the new type](schema-changes/type-change-retypes-in-list-of-check.md)
 - fixed: [Any schema change aborted a writer that had read a system table](schema-changes/unrelated-schema-change-aborts-catalog-reader.md)
 - fixed: [A view compared a table with itself](schema-changes/view-drops-schema-of-column-reference.md)
-- **open**: [A load does not hold a table that it reaches through a view's row type](schema-changes/view-row-type-of-load-is-not-held.md)
+- fixed: [A load did not hold a table that it reached through a view's row type](schema-changes/view-row-type-of-load-is-not-held.md)
 - fixed: [Widening a column was refused under a routine that only returns the table's rows](schema-changes/widening-result-table-column-is-refused.md)
 
 ## sequences

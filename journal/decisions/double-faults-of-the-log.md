@@ -84,5 +84,5 @@ as a fallback, and at the same PUT rate a slot interval of 82 ms for 57 ms in a 
   That breaks promises which hold on a correct store, for a report about an incorrect one.
 - 0.4.0 was not stronger by this measure. Its W was a slot and the head, so two undone writes lost a commit there too, and one stopped its recovery.
 
-The brief's fault, the loss of one storage replica, is far from this boundary. On the built-in store the two entries are in different shards, and each is synced on two replicas before it counts.
+The promised fault, the loss of one storage replica, is far from this boundary. On the built-in store the two entries are in different shards, and each is synced on two replicas before it counts.
 Against a store that undoes every write, only state outside it would help, such as a client that keeps its acknowledged positions. PostgreSQL has the same limit with a disk that undoes a synced write.

@@ -167,7 +167,7 @@ Its hosts were slower: 217 µs per request against 180, and 13 to 17% stolen tim
 - The first run grew to 55 nodes on 48 machines. The nodes with most of the waiting time were about as many as those that shared a machine, and those machines were under 20% idle. The worst window began as the 49th node started.
 - We added 16 machines and loaded again. The median window fell from 444 to 190 ms. In second 113 one node's log stalled, for an unknown reason, and its seal took 2 s; that made the worst window 2,105 ms.
   The others above 400 ms were the first four nodes at 50,000/s (450), and seconds 94 to 101 (771), mostly in the network.
-- Its check [failed](../bugs/transactions/reads-from-the-future.md). We had queued the cluster's end behind the check without fetching its output, and so lost the evidence. The third run and the zone cut were dropped.
+- Its check [failed](../bugs/transactions/reads-from-the-future.md). We had scheduled the release of the machines right after the check, without copying its output, and so lost the evidence. The third run and the zone cut were dropped.
 
 ## Question for a seventh cluster
 
@@ -198,7 +198,7 @@ Both builds get their own store on one cluster of the seventh's size, and the sa
 ## Eighth cluster, `5d6b2438` and 0.4.0
 
 [The manual](../../docs/reference/full-scale.md) has the six runs. These hosts were the worst so far: they withheld 11 to 17% of the compute machines' time at the peak, over 20% of the storage machines', and about 60% of one client machine's.
-The cluster stood idle for about 20 minutes between the loads, while we were interrupted.
+The cluster stood idle for about 20 minutes between the loads.
 
 - The new build was better in each pair, and both were far from 250 ms. 0.4.0 had reached 1.3 to 2.0 s on other hosts, and here it never completed a spike.
 - We reused each load, to save time. That was a mistake for the comparison with earlier clusters: the second and third runs started with up to 12,800 partitions and the files of earlier sales, and each was worse than the one before.

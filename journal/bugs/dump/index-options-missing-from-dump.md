@@ -1,6 +1,6 @@
 # A dump lacked the storage parameters of an index
 
-Found by an independent tester (a model). After `CREATE INDEX ... WITH (fillfactor = 70)`, `reloptions` was NULL and `pg_get_indexdef` had no `WITH`, as in 0.5.0. A database that went back to PostgreSQL lost the setting.
+Reported without a script, and reproduced by a developer (a model). After `CREATE INDEX ... WITH (fillfactor = 70)`, `reloptions` was NULL and `pg_get_indexdef` had no `WITH`, as in 0.5.0. A database that went back to PostgreSQL lost the setting.
 
 **Cause.** The parameters have no effect, so an index validated them and stored none. A table stored its own.
 

@@ -1,6 +1,6 @@
 # A writer conflicts with a row of a system table that its filter rejects
 
-Found by an independent tester (a model). A writer has read `pg_tables WHERE schemaname = ANY (current_schemas(false))`, and gets 40001 after `CREATE TABLE` in a schema outside its path. So it does with `current_schema()`, `IN (SELECT unnest(...))`
+Reported without a script, and reproduced by a developer (a model). A writer has read `pg_tables WHERE schemaname = ANY (current_schemas(false))`, and gets 40001 after `CREATE TABLE` in a schema outside its path. So it does with `current_schema()`, `IN (SELECT unnest(...))`
 or `to_jsonb` in the filter, but not with `schemaname = 'public'`. 0.5.0 does the same; PostgreSQL commits.
 
 **Cause.** A commit [repeats the read](list-of-columns-lacks-added-column.md) in the later catalog, and compares the rows that no filter rejects. `newSystemScan` keeps only immutable filters without a subquery, so any other one rejects nothing.
