@@ -20,5 +20,4 @@ The first run's logs were deleted by the script of that time. Whether a cluster 
 
 The last run was of a working tree between `5c9f62a5` and `7777c6ba`, which had the latter's change and still the limit on long statements.
 
-**Open.** `restart-controllers` of `scripts/run-on-machines` can fail with `address already in use`: `kill_processes` returns once `/proc/PID/cmdline` is empty, and the sockets close only after the kernel has freed the heap.
-An independent tester (a model) reproduced that in 4 of 4 restarts with controllers of 200 to 350 MB. The script is unchanged, because it could not be run on separate machines.
+**Open.** `restart-controllers` of `scripts/run-on-machines` [can fail](../bugs/testing/controller-restart-precedes-close-of-sockets.md) with `address already in use`.

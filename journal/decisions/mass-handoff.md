@@ -49,6 +49,16 @@ explains it. Whether it is a lack of CPU time or a regression has not been estab
 | Grace of 150 ms for all | 2.1, 3.1 | 119 / 712; 145 / 1,190 | 444 / 527; 692 / 1,388 |
 | 8 concurrent moves | 3.1 | 116 / 874 | 618 / 798 |
 
+A lack of CPU time is enough for that symptom. `b5ab81e3` ran the same test with 1 million rows, nodes of 192 MiB and 1,500 requests/s, with all processes confined to a few CPUs that other work also used:
+
+| CPUs | The machine's load average | All moved, s | Worst 5 s p99 without / with moves, ms | Gap, median / p99, ms |
+|---|---|---|---|---|
+| 6 | 16; 63 | 1.3; 1.6 | 75 / 182; 99 / 284 | 143 / 289; 359 / 428 |
+| 2 | 46 | 4.4 | 319 / 1,554 | 897 / 1,565 |
+
+A second run on two CPUs had no moved partition among those that it probed, and one on a single CPU failed before it measured. No other build ran, so a regression is not excluded.
+The simulator charges no CPU time for a move, so only `TestMeasureMassHandoff` shows this.
+
 ## Bytes written
 
 `go test ./internal/sim -run TestMoveWritesNoFile -v -moved-megabytes 256` counts every PUT in the 10 s from one move:

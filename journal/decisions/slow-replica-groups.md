@@ -25,7 +25,7 @@ in order, so every log waited. One slow group, as in second 108, cost a tenth as
 The client made that worse. A busy log sends three PUTs at once, but omitted the third if its server was being avoided, even if one of the other two was avoided as well. The slot then waited for that one.
 The choice follows the number of consecutive slow attempts, not their latency, so it can be the slower server. The samples do not show how often it was; the reproductions below do show the effect. Hedges could not correct it: their budget is 5% of the requests, and their delay rises to the slow latency.
 
-Seconds 185 to 187 fit less well. Groups 2 and 5 share no position. But group 0 was slowed too, shards of groups 0, 4 and 5 changed their leaders, and clients marked all three endpoints of group 5 as down. That stall was not reproduced.
+Seconds 185 to 187 fit less well. Groups 2 and 5 share no position. But group 0 was slowed too, shards of groups 0, 4 and 5 changed their leaders, and clients marked all three endpoints of group 5 as down. That stall was not reproduced [at first](#the-stall-of-seconds-185-to-187).
 
 ## Options
 
@@ -55,6 +55,22 @@ It changes only when the third request starts, which `spec/ring.pml` leaves open
 The builds differ only while two servers are avoided, so the differences of the last two rows are probably noise.
 
 `TestBusyLogWaitsForTheFasterOfTwoSlowServers` has 450 ms before and 133 ms after, in virtual time. **The change has not run on separate machines**, and it gains almost nothing against pauses, which stolen time may resemble more than queues.
+
+## The stall of seconds 185 to 187
+
+A later attempt varied `TestLogLatencyWithSlowReplicaGroups`, with two or three runs each on a busy machine. *Slow* means fsyncs of 25, 100 and 180 ms in groups 0, 2 and 5, and *unresponsive* a network delay of 1.5 s for about 3 s.
+
+| Fault | p99, ms |
+|---|---|
+| None | 75, 60 |
+| Groups 2 and 5 are slow | 64, 81 |
+| All three are slow | 107, 106 |
+| Group 5 is unresponsive | 67, 78 |
+| Both, and one member each of groups 0 and 4 is unresponsive | 278, 277 |
+| The same, but each member of those two groups in turn, for 1 s | 3,377, 3,123, 2,186 |
+
+The last has the signs of that stall: leader changes, and a group that does not respond. It is harsher than anything that the samples prove.
+A slot needs two of its three entries, so a log stalls while two groups that share a position do not serve (`wal.TestKnownBugTwoUnresponsiveEntriesStallLog`). Only another quorum would change that, and none was tried.
 
 ## Credit waits and the start
 

@@ -4,7 +4,7 @@ Subject: Benchmarks and spikes
 
 ## Problem
 
-Several runs had a stall whose cause was not found. None kept the evidence to find it now, and most needed separate machines. These are the attempts for 0.6.0, on one shared machine.
+Several runs had a stall whose cause was not found. None kept the evidence to find it now, and most needed separate machines. These are the first attempts for 0.6.0, on one shared machine.
 A smaller run that passes does not rule a stall out, and no test can assert a symptom that does not show.
 
 | Observation | Attempt | Result |
@@ -17,6 +17,23 @@ A smaller run that passes does not rule a stall out, and no test can assert a sy
 | Healthy nodes were sealed in [the first spike](first-spike.md), and one when a cut healed | [The detector has changed since](failure-detection.md); `sim.TestControllerThatWasCutOffSealsNobody` | No seal in that test or in the two ramps, at a load average of 34 |
 | [A storage stall of 3 s](slow-replica-groups.md) | None beyond those of that entry | Not reproduced |
 | [Ageing at 110,000/s failed 0.9% of the requests](night-rehearsal.md) | None: one machine cannot serve that rate beside other work | Unknown; saturation has that effect |
+
+## A second attempt, by mechanism
+
+The first one repeated loads. This one injected the suspected causes, mostly in the simulator. A symptom that shows here has a test, but that does not prove the cause of the original run.
+
+| Observation | What ran | Result |
+|---|---|---|
+| 39% completed; a p99 of seconds on hosts that withhold CPU time | One node with a half, a quarter or a tenth of its core, with and without a controller's death | [Shows](../bugs/cluster/starved-node-keeps-too-much-load.md) at a tenth, also without that death |
+| One of 300 nodes stayed overloaded for 12 s | Over 70% of 500 requests/s on one of eight nodes, with the active controller killed after 1 and 3 s | Does not show: the worst second's p99 was 883 ms. Only the starved node stayed overloaded. |
+| Two takeovers in that run | Twice each: the active controller paused for 0.4 or 1 s; its link delayed by 0.2 or 0.4 s; storage delayed by 1.5 or 4 s | Only the pauses of 1 s caused takeovers, as designed, and the p99 stayed at 50 ms. Whether the real controllers paused is unknown. |
+| 3.6 s after the pause of an owner | The pause of an overloaded node | [Its heartbeat timeout shows](../bugs/cluster/paused-overloaded-node-is-replaced-late.md), but not its slow recovery |
+| A seal of 2 s | Slow requests of one node, or for the objects of one log | [Shows](../bugs/cluster/seal-waits-for-slow-log-puts.md) if only that log's PUTs are slow |
+| The ORM schema's stalls; the failures of the ageing; late requests after a zone's loss | A ramp, a pinned size and a zone cut, with nodes that take 10 s to start | [All three show](../bugs/cluster/backlog-in-client-pool-ends-goodput.md) |
+| A healthy node was sealed when a cut healed | Both controllers and 2 of 14 nodes cut off from everything else for 6.5, 10 and 13 s, with TCP's backoff; 12 seeds | Does not show: no seal in 36 runs. The first spike's seals were not tried again. |
+| All of 300 nodes had load only after 123 s | `policysim -nodes 50 -max-nodes 300 -target-utilization 0.03`, traces `on-sale`, `cold-nodes` and `steal`; 8 runs | Does not show: all had a third of the mean load 25 to 35 s into the ramp. It models the policy, not the processes. |
+| Six slow mass handoffs | Real processes on six and on two CPUs | [Shows on two](mass-handoff.md#open-six-slow-runs) |
+| A storage stall of 3 s | 18 nodes of the built-in store in one process | [Shows](slow-replica-groups.md#the-stall-of-seconds-185-to-187) with an unresponsive group and leader changes in two others |
 
 ## The ORM schema
 

@@ -3,6 +3,7 @@ package wal
 import (
 	"context"
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -82,6 +83,25 @@ func TestBusyLogWaitsForTheFasterOfTwoSlowServers(t *testing.T) {
 		t.Logf("p99 %v", p99)
 		require.Less(t, p99, shortDelay+2*maxTestLatency)
 	})
+}
+
+// This test is expected to fail: it passes while its bug shows. See journal/decisions/slow-replica-groups.md.
+func TestKnownBugTwoUnresponsiveEntriesStallLog(t *testing.T) {
+	const outage = 3 * time.Second
+	for _, directories := range [][]string{{"_spare"}, {"_spare", "_spare2"}} {
+		runLogTest(t, memstore.Options{}, func(t *testing.T, log *Log, store *memstore.Store, _ <-chan error) {
+			measureP99(log, time.Second)
+			end := time.Now().Add(outage)
+			store.SetHook(func(ctx context.Context, request memstore.Request) error {
+				if directory, _, _ := strings.Cut(request.Name, "/"); slices.Contains(directories, directory) && request.Phase == memstore.BeforeEffect {
+					ctxtime.Sleep(ctx, time.Until(end))
+				}
+				return ctx.Err()
+			})
+			p99 := measureP99(log, outage)
+			require.Equal(t, len(directories) == 2, p99 > outage/2, "p99 is %v without %v", p99, directories)
+		})
+	}
 }
 
 func TestSlotInTwoEntriesOutranksSealInThird(t *testing.T) {
