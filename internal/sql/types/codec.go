@@ -18,7 +18,7 @@ type Environment interface {
 }
 
 // ObjectResolver is optionally implemented by an Environment. It translates values of aliasType, which
-// is RegClass, RegType, RegProc, RegNamespace or RegRole. Numbers and built-in types never reach it.
+// is RegClass, RegType, RegProc, RegNamespace or RegRole. Numbers never reach it, nor do built-in types other than citext.
 type ObjectResolver interface {
 	// LookupObjectID resolves a name that may be quoted and schema-qualified. See SplitQualifiedName.
 	LookupObjectID(aliasType *Type, name string) (OID, error)

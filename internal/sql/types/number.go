@@ -249,13 +249,18 @@ func (c oidCodec) appendText(t *Type, buffer []byte, value Value, environment En
 		if oid == 0 {
 			return append(buffer, '-')
 		}
-		if builtin := LookupOID(oid); builtin != nil && t.Is(RegType) {
-			return append(buffer, builtin.GetSQLName()...)
+		var builtin *Type
+		if t.Is(RegType) {
+			builtin = LookupOID(oid)
 		}
-		if resolver, ok := environment.(ObjectResolver); ok {
+		// citext belongs to the schema of its extension, which the search path can lack.
+		if resolver, ok := environment.(ObjectResolver); ok && (builtin == nil || builtin.Is(Citext) || builtin.Is(Citext.GetArrayType())) {
 			if name := resolver.LookupObjectName(t, oid); name != "" {
 				return append(buffer, name...)
 			}
+		}
+		if builtin != nil {
+			return append(buffer, builtin.GetSQLName()...)
 		}
 	}
 	return c.integerCodec.appendText(t, buffer, value, nil)
