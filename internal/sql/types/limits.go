@@ -14,6 +14,8 @@ const (
 	valueDivisor = 16
 	// heapPercent of the process's memory is the live heap beyond which no large value is built.
 	heapPercent = 75
+	// The process is at its memory limit once less than 1/processMarginDivisor of that is free.
+	processMarginDivisor = 64
 	// LargeValueSize is the size from which a value is checked against the live heap.
 	LargeValueSize = 4 << 20
 	// maxValueDepth bounds the recursion of every function that visits the fields of a record.
@@ -26,10 +28,14 @@ const (
 // process has no limit.
 var maxValueSize, maxHeapSize = 64 << 20, int64(0)
 
+// maxProcessSize is the limit of MeasureHeapExcess on the memory of the process.
+var maxProcessSize int64
+
 // SetMemoryLimit lowers the limits on values to fit a process of byteCount bytes. Call it before any other
 // function of the package.
 func SetMemoryLimit(byteCount int64) {
 	maxValueSize, maxHeapSize = min(maxValueSize, int(byteCount/valueDivisor)), byteCount*heapPercent/100
+	maxProcessSize = byteCount - byteCount/processMarginDivisor
 }
 
 // LimitHeapSize lowers the live heap beyond which no large value is built to byteCount. Call it directly after SetMemoryLimit.
@@ -103,9 +109,11 @@ func HasFreeMemory() bool { return maxHeapSize == 0 || GetLiveHeapSize() <= maxH
 // HasMemoryForRequest reports whether the live heap is far enough below the limit of CheckHeap for another request.
 func HasMemoryForRequest() bool { return maxHeapSize == 0 || GetLiveHeapSize() <= maxHeapSize*8/9 }
 
-// MeasureHeapExcess returns the part of the live heap that is above the limit of CheckHeap.
+// MeasureHeapExcess returns the part of the live heap that is above the limit of CheckHeap, or 0 while the process is below its memory limit.
 func MeasureHeapExcess() int64 {
-	if maxHeapSize == 0 {
+	samples := [...]metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}
+	metrics.Read(samples[:])
+	if maxHeapSize == 0 || int64(samples[0].Value.Uint64()-samples[1].Value.Uint64()) <= maxProcessSize {
 		return 0
 	}
 	return max(0, GetLiveHeapSize()-maxHeapSize)

@@ -1,6 +1,7 @@
 package types
 
 import (
+	"runtime"
 	"strings"
 	"testing"
 
@@ -10,8 +11,8 @@ import (
 )
 
 func lowerMemoryLimit(t *testing.T, byteCount int64) {
-	valueSize, heapSize := maxValueSize, maxHeapSize
-	t.Cleanup(func() { maxValueSize, maxHeapSize = valueSize, heapSize })
+	valueSize, heapSize, processSize := maxValueSize, maxHeapSize, maxProcessSize
+	t.Cleanup(func() { maxValueSize, maxHeapSize, maxProcessSize = valueSize, heapSize, processSize })
 	SetMemoryLimit(byteCount)
 }
 
@@ -49,4 +50,13 @@ func TestPaddingNeedsFreeMemory(t *testing.T) {
 		}
 		assert.Equal(t, sqlerr.ProgramLimitExceeded, sqlerr.GetCode(err), padded.String())
 	}
+}
+
+func TestHeapHasExcessOnlyAtMemoryLimitOfProcess(t *testing.T) {
+	runtime.GC()
+	lowerMemoryLimit(t, 1<<40)
+	LimitHeapSize(1)
+	assert.Zero(t, MeasureHeapExcess())
+	SetMemoryLimit(1 << 10)
+	assert.Positive(t, MeasureHeapExcess())
 }

@@ -45,6 +45,8 @@ type Engine struct {
 	_                 cpu.CacheLinePad
 	// refusedHeapExcess is the result of MeasureHeapExcess for which checkHeap has last refused a transaction.
 	refusedHeapExcess atomic.Int64
+	// referenceHolderCount counts the participants with isReferenceHolder.
+	referenceHolderCount atomic.Int64
 	// openBytes is the sum of participant.countedBytes.
 	openBytes atomic.Int64
 

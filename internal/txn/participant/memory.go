@@ -27,15 +27,23 @@ func (p *participant) checkMemory() *kv.LimitError {
 	return p.checkHeap()
 }
 
-// checkHeap refuses a retry with very many reference locks while the heap is full. They cannot spill, and take several times
-// LockOverheadBytes. Each measurement refuses one transaction, whose end may leave enough memory to the others.
+// checkHeap refuses a retry with very many reference locks while the process is at its memory limit. They cannot spill, and take several times
+// LockOverheadBytes. Each measurement refuses at most one such retry, and none refuses the last: MaxTransactionBytes bounds that.
 func (p *participant) checkHeap() *kv.LimitError {
 	e := p.engine
 	if e.MeasureHeapExcess == nil || int64(p.referenceLockCount)*LockOverheadBytes <= e.MaxTransactionBytes/heapCheckDivisor {
 		return nil
-	} else if excessBytes := e.MeasureHeapExcess(); excessBytes == 0 || e.refusedHeapExcess.Swap(excessBytes) == excessBytes {
+	}
+	if !p.isReferenceHolder {
+		p.isReferenceHolder = true
+		e.referenceHolderCount.Add(1)
+	}
+	excessBytes, holderCount := e.MeasureHeapExcess(), e.referenceHolderCount.Load()
+	if excessBytes == 0 || holderCount == 1 || e.refusedHeapExcess.Swap(excessBytes) == excessBytes ||
+		!e.referenceHolderCount.CompareAndSwap(holderCount, holderCount-1) {
 		return nil
 	}
+	p.isReferenceHolder = false
 	return &kv.LimitError{Name: "the size of a transaction on a node without free memory", Limit: e.MaxTransactionBytes / heapCheckDivisor}
 }
 

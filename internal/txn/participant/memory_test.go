@@ -43,9 +43,13 @@ func TestRetryWithManyReferenceLocksIsRefusedOnFullHeap(t *testing.T) {
 		p.memoryBytes += int64(lockCount) * LockOverheadBytes
 		return p.checkMemory()
 	}
-	first, second, small := &participant{engine: e}, &participant{engine: e}, &participant{engine: e}
+	first, second, last, small := &participant{engine: e}, &participant{engine: e}, &participant{engine: e}, &participant{engine: e}
 	require.Nil(t, addLocks(first, 1000))
 	require.Nil(t, addLocks(second, 1000))
+	require.Nil(t, addLocks(last, 1000))
+	ended := beginTestTxn(e)
+	require.Nil(t, addLocks(&ended.participant, 1000))
+	ended.End()
 	excessBytes = 1
 	assert.Nil(t, addLocks(small, 200))
 	assert.Nil(t, addLocks(first, 0))
@@ -53,4 +57,6 @@ func TestRetryWithManyReferenceLocksIsRefusedOnFullHeap(t *testing.T) {
 	assert.Nil(t, addLocks(second, 200), "the measurement precedes the end of the first")
 	excessBytes = 2
 	assert.ErrorContains(t, addLocks(second, 200), "without free memory")
+	excessBytes = 3
+	assert.Nil(t, addLocks(last, 200), "the measurement can include the locks of the refused ones")
 }

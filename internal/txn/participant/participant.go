@@ -95,6 +95,8 @@ type participant struct {
 	deltaBytes int
 	// referenceLockCount counts the keys that grantReferenceLock has locked.
 	referenceLockCount int
+	// isReferenceHolder is set while checkHeap applies to the participant and has not refused it.
+	isReferenceHolder bool
 	// memoryShare counts memoryBytes.
 	memoryShare memoryShare
 	// hasTableExclusions is set while p is a holder in Engine.tableExclusions.
@@ -232,6 +234,10 @@ func (p *participant) release(failure *kv.RetryError) {
 	p.failure = failure
 	p.releaseSpill()
 	p.memoryShare.setSize(p.engine, 0)
+	if p.isReferenceHolder {
+		p.isReferenceHolder = false
+		e.referenceHolderCount.Add(-1)
+	}
 	if p.cancelFetch != nil {
 		p.cancelFetch()
 	}

@@ -5,8 +5,8 @@ Found by an independent tester (a model). Three imports of 200,000 distinct pare
 
 **Cause.** The locks of a retry on its parents cannot spill. Each is counted at 200 bytes, but a lock and its entry take well over twice that, so the shares of transactions admitted more than the heap holds.
 
-**Fix.** A transaction with such locks for over an eighth of its limit gets 54000 when it grows while the live heap is above its limit. Each measurement of the heap refuses one, so that the others can finish.
-The case peaks at 248 MiB instead of 365, and one import commits (one run each).
+**Fix.** A transaction with such locks for over an eighth of its limit gets 54000 when it grows while the live heap is above its limit.
+The case peaked at 248 MiB instead of 365, and one import committed (one run each). That [refused work that fits, and could refuse all imports](imports-that-fit-get-54000.md), so the condition is now narrower.
 
 **Rejected.** Counting the true size: a single import of that size, which fits, would get 54000. Leaving the further parents to validation: the retry could starve again.
 
