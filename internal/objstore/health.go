@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"spate/internal/base/ctxtime"
 	"spate/internal/base/priority"
+	"spate/internal/objstore/layout"
 )
 
 const (
@@ -38,6 +40,7 @@ var (
 //
 //   - ErrFull, while a request whose last attempt got HTTP 507 or a quota error is being retried.
 //   - ErrUnavailable, while a request that began at least 2 s ago is being retried, and none of its operation has had a response for 2 s.
+//     Throttled uploads of files under a single prefix do not suffice.
 //   - ErrUnsupportedStore, if objects have an expiry date or CheckAtomicity has failed. Requests still work then.
 //
 // If the caller of such a request gives up, its error remains for 6 s, unless a request of that operation gets a response after its last attempt.
@@ -113,6 +116,7 @@ func (r *Reliable) getExpiryError() error {
 // failingRequest is a request whose attempts have all failed. failureSet.mu guards its fields.
 type failingRequest struct {
 	op                               Operation
+	name                             string
 	startedAt, failedAt, abandonedAt time.Time
 	lastErr                          error
 	// reserve is that of the last attempt.
@@ -122,6 +126,15 @@ type failingRequest struct {
 func (f *failingRequest) isRefusedAsFull() bool {
 	failure, ok := errors.AsType[*ResponseError](f.lastErr)
 	return ok && failure.isFull()
+}
+
+// areThrottledUploadsOfOnePrefix requires at least one request. A log bypasses one prefix, and an idle node sends no other PUT
+// whose response could show that.
+func areThrottledUploadsOfOnePrefix(requests []*failingRequest) bool {
+	prefix, _, _ := strings.Cut(requests[0].name, "/")
+	return !slices.ContainsFunc(requests, func(request *failingRequest) bool {
+		return request.op != OpPut || !isThrottled(request.lastErr) || !strings.HasPrefix(request.name, prefix+"/"+string(layout.File))
+	})
 }
 
 func (f *failingRequest) isReportable() bool {
@@ -140,11 +153,11 @@ type failureSet struct {
 
 // recordFailure records an attempt that began at start. request is nil for a first attempt, and otherwise the
 // previous result.
-func (s *failureSet) recordFailure(op Operation, request *failingRequest, start time.Time, reserve priority.Reserve, err error) *failingRequest {
+func (s *failureSet) recordFailure(op Operation, name string, request *failingRequest, start time.Time, reserve priority.Reserve, err error) *failingRequest {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if request == nil {
-		request = &failingRequest{op: op, startedAt: start}
+		request = &failingRequest{op: op, name: name, startedAt: start}
 		s.retrying[request] = struct{}{}
 	}
 	request.lastErr, request.failedAt, request.reserve = err, time.Now(), reserve
@@ -212,7 +225,7 @@ func (s *failureSet) getError() error {
 	requests = slices.DeleteFunc(requests, func(request *failingRequest) bool {
 		return s.hasResponseSince(request.op, time.Now().Add(-unavailableAge))
 	})
-	if len(requests) > 0 && requests[0].isReportable() {
+	if len(requests) > 0 && requests[0].isReportable() && !areThrottledUploadsOfOnePrefix(requests) {
 		return fmt.Errorf("%w: %s", ErrUnavailable, requests[0].lastErr.Error())
 	}
 	return nil

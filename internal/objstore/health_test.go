@@ -18,7 +18,7 @@ func TestAbandonedRequestIsReportedOnlyWithoutAResponseSinceItsFailure(t *testin
 			failures := &NewReliable(nil).failures
 			failures.recordResponse(OpPut, nil, priority.NoReserve)
 			time.Sleep(time.Millisecond)
-			request := failures.recordFailure(OpPut, nil, time.Now(), priority.NoReserve, &ResponseError{StatusCode: http.StatusInsufficientStorage})
+			request := failures.recordFailure(OpPut, "name", nil, time.Now(), priority.NoReserve, &ResponseError{StatusCode: http.StatusInsufficientStorage})
 			time.Sleep(time.Millisecond)
 			if hasLaterResponse {
 				failures.recordResponse(OpPut, nil, priority.NoReserve)

@@ -126,7 +126,7 @@ func runObjectRequest[T any](ctx context.Context, r *Reliable, op Operation, nam
 			r.failures.recordResponse(op, failing, reserve)
 			return result, err
 		}
-		failing = r.failures.recordFailure(op, failing, granted.start, reserve, err)
+		failing = r.failures.recordFailure(op, name, failing, granted.start, reserve, err)
 		if isThrottled(err) {
 			class.Refusals.Add(1)
 			state.recordRefusal(name, wasRefused)

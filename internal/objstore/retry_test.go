@@ -119,6 +119,23 @@ func TestOneFailingRequestAmongOthersIsNoOutage(t *testing.T) {
 	})
 }
 
+func TestThrottledUploadsOfOnePrefixAreNoOutage(t *testing.T) {
+	for otherName, expected := range map[string]error{"0a/file/second": nil, "0b/file/second": ErrUnavailable, "0a/log/1": ErrUnavailable} {
+		synctest.Test(t, func(t *testing.T) {
+			r := NewReliable(nil)
+			for _, name := range []string{"0a/file/first", otherName} {
+				go func() {
+					_, _ = r.runPut(t.Context(), name, nil, func(context.Context) (string, error) {
+						return "", &ResponseError{StatusCode: http.StatusServiceUnavailable, Code: "SlowDown"}
+					})
+				}()
+			}
+			time.Sleep(2 * unavailableAge)
+			require.ErrorIs(t, r.CheckHealth(), expected, otherName)
+		})
+	}
+}
+
 func TestTemporaryRedirectIsFollowedOnlyWithinAmazonS3(t *testing.T) {
 	const location = "https://bucket.s3-eu-west-1.amazonaws.com/name"
 	newRedirect := func(location string) response {
