@@ -6,4 +6,4 @@ Found by an independent tester (a model), in the fix of [the panic in that read]
 
 **Fix.** The loop ends with the context, as the tester proposed. The wait is then 0.24 s.
 
-**Test.** `exec.TestRepeatedReadOfSystemTableStopsAtEndOfContext`.
+**Test.** `exec.TestRepeatedReadOfSystemTableStopsAtEndOfContext`. Both results are then empty, and so equal; `sql.TestChangedCatalogResultIsNotAcceptedAfterEndOfContext` shows that they count as changed.
