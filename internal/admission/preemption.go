@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"spate/internal/base/delay"
 )
 
 const (
@@ -117,10 +119,12 @@ func (t *Task) waitForQuantum(ctx context.Context) {
 		go s.resumePreempted()
 	}
 	s.mu.Unlock()
+	wait := delay.StartSpan(ctx)
 	select {
 	case <-entry.resume:
 	case <-ctx.Done():
 	}
+	wait.End(delay.Admission)
 	if isBacklog {
 		s.removeBacklog(t)
 	}

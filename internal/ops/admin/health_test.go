@@ -3,6 +3,7 @@ package admin
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -37,4 +38,21 @@ func TestHealthNamesStarvedNodesAndLongQueues(t *testing.T) {
 	require.Equal(t, HealthOK, getHealth(nil, delay.Lock, 30))
 	require.Contains(t, getHealth(nil, delay.Credit, 30), "degraded: requests wait for overloaded nodes")
 	require.Contains(t, getHealth([]uint64{1}, delay.Credit, 0), "degraded: compute nodes [1] get less than half of the CPU time")
+}
+
+func TestKnownBugHealthOmitsQueueDelayOfRequestsBelowSlowThreshold(t *testing.T) {
+	listCauses := func(queueDelay time.Duration) []string {
+		const requestCount, node = 100, 1
+		var totals delay.Totals
+		for range requestCount {
+			totals.Record(&delay.Breakdown{Durations: delay.Durations{delay.Admission: queueDelay}}, node)
+		}
+		_, sums := totals.GetSums()
+		sum, health := sums[node], Health{}
+		point := &controller.LoadPoint{RequestRate: requestCount, SlowTime: &cluster.SlowTime{Microseconds: sum.Microseconds[:]}}
+		health.addQueueCause(slices.Repeat([]*controller.LoadPoint{point}, statusPointCount))
+		return health.Causes
+	}
+	require.Len(t, listCauses(delay.SlowThreshold), 1)
+	require.Empty(t, listCauses(2*maxMeanQueueDelay), "the bug is fixed if health names a cause")
 }
