@@ -7,6 +7,13 @@ import (
 	"spate/internal/sql"
 )
 
+// This test is expected to fail: it passes while its bug shows. PostgreSQL returns 12.
+func TestKnownBugWhenOthersHidesUnimplementedFunction(t *testing.T) {
+	c := newClient(t, sql.Options{}, `CREATE FUNCTION parse_number(text) RETURNS numeric LANGUAGE plpgsql
+		AS $$ BEGIN RETURN to_number($1, '99'); EXCEPTION WHEN OTHERS THEN RETURN -1; END $$`)
+	requireCode(t, "P0001", c.run("DO $$ BEGIN IF parse_number('12') = -1 THEN RAISE 'the handler has run'; END IF; END $$"), "parse_number")
+}
+
 func TestWhenOthersCatchesUnimplementedFunction(t *testing.T) {
 	const block = "DO $$ BEGIN %s; EXCEPTION WHEN %s THEN NULL; END $$"
 	c := newClient(t, sql.Options{}, "CREATE FUNCTION parse_number(text) RETURNS numeric LANGUAGE plpgsql AS $$ BEGIN RETURN to_number($1, '99'); END $$")

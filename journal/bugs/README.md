@@ -95,6 +95,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 ## cluster
 
 - fixed: [A waiter for an advisory lock blocks a move](cluster/advisory-waiter-blocks-move.md)
+- **open**: [A backlog in the client's pool keeps requests late after a short lack of capacity](cluster/backlog-in-client-pool-ends-goodput.md)
 - fixed: [A burst of jsonb reads got a healthy node sealed](cluster/burst-of-jsonb-reads-seals-healthy-node.md)
 - fixed: [Concurrent seals stall the logs of live nodes](cluster/concurrent-seals-stall-live-logs.md)
 - fixed: [A controller that reached no node kept its term](cluster/controller-cut-from-nodes-blocks-failover.md)
@@ -128,6 +129,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [An overload of 40 ms queries waits for 10 s instead of being refused](cluster/overload-of-long-statements-waits-10-seconds.md)
 - fixed: [The deadline of a first request aborted a later statement](cluster/owner-deadline-outlives-request.md)
 - fixed: [Partitions moved to a node that no proxy reached](cluster/partitions-move-to-node-without-proxy-path.md)
+- **open**: [A paused node that was overloaded is replaced a second later than another](cluster/paused-overloaded-node-is-replaced-late.md)
 - fixed: [`spate scale N` overrode a scheduled minimum without saying so](cluster/pinned-count-overrides-period-silently.md)
 - fixed: [An outage of the provisioner counted as the start time of a node](cluster/provisioner-outage-counts-as-start-time.md)
 - fixed: [A cut from a proxy that had just been interrupted lasted over 3 s](cluster/proxy-cut-after-brief-loss-exceeds-3-seconds.md)
@@ -149,6 +151,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [Scheduled nodes were late after a controller change](cluster/scheduled-nodes-late-after-controller-change.md)
 - fixed: [Most nodes cut off at once were sealed after up to 3 s](cluster/seal-of-most-nodes-takes-3-s.md)
 - fixed: [A seal outlasted overlapping faults](cluster/seal-outlasts-overlapping-faults.md)
+- **open**: [The seal of a stalled log waits for the same slow PUTs, several times](cluster/seal-waits-for-slow-log-puts.md)
 - fixed: [One client that gave up delayed the retries of a closed loop](cluster/shedding-starves-retries-on-held-connections.md)
 - **partly fixed**: [A one-row lookup was refused because a report had the same letters](cluster/short-query-refused-as-other-text.md)
 - fixed: [A cluster whose nodes took over a minute to start never got one](cluster/slow-node-start-never-completes.md)
@@ -157,6 +160,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [spate_split gave XX000 for a key over 4 KiB](cluster/split-with-long-key-gives-internal-error.md)
 - fixed: [`--spread` of a uuid key spread an empty range](cluster/spread-of-uuid-key-does-nothing.md)
 - fixed: [The start of 900 clients grew the cluster to its maximum](cluster/start-of-clients-grows-cluster-to-maximum.md)
+- **open**: [A node with a tenth of its core keeps more load than it can serve](cluster/starved-node-keeps-too-much-load.md)
 - fixed: [A subscription on a small node stalled its heartbeats](cluster/subscription-starves-sockets-of-node.md)
 - fixed: [An undecided schema change stopped every transaction](cluster/undecided-schema-change-stops-all-nodes.md)
 - fixed: [Partitions went to a node that the controller could not dial](cluster/undialable-successor-never-gets-partitions.md)
@@ -213,6 +217,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [The dump of a view with ambiguous aliases does not restore](dump/dump-of-views-with-ambiguous-aliases.md)
 - fixed: [The dump of an old implicit enum conversion did not restore](dump/dump-old-enum-concatenation-not-restorable.md)
 - fixed: [citext_pattern_ops was dumped without its schema](dump/dump-omits-schema-of-citext-operator-class.md)
+- fixed: [A regtype value of citext was dumped without its schema](dump/dump-omits-schema-of-citext-regtype.md)
 - fixed: [pg_dump failed with citext and a function in FROM](dump/dump-panics-with-citext-and-from-function.md)
 - fixed: [A dump truncated an interval constant to the fields of a column](dump/dump-truncates-interval-constant.md)
 - fixed: [A dump with ON CONFLICT in a standard body did not restore](dump/dump-upsert-body-not-restorable.md)
@@ -416,6 +421,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A graceful restart of MinIO ended compute nodes](object-storage/minio-restart-exits-compute-nodes.md)
 - fixed: [One failing request was reported as an outage of storage](object-storage/one-failing-request-reported-as-outage.md)
 - fixed: [One full disk of a large store got healthy nodes sealed](object-storage/one-full-storage-disk-seals-healthy-nodes.md)
+- fixed: [One throttled upload made an idle cluster refuse every transaction](object-storage/one-refused-upload-stops-all-transactions.md)
 - fixed: [Objects under `probe/` were never collected](object-storage/probe-objects-never-collected.md)
 - fixed: [Logs stayed stalled after an outage that lost requests](object-storage/return-from-outage-waits-for-attempt-timeout.md)
 - fixed: [A slot that found no budget for a hedge stalled its log for a second](object-storage/slot-without-hedge-budget-waits-for-timeout.md)
@@ -466,6 +472,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [`spate health` never said that storage was full](operations/health-does-not-name-full-store.md)
 - fixed: [`spate health` failed during a takeover](operations/health-fails-during-takeover.md)
 - fixed: [`spate health` said `ok` while nodes were short of CPU time](operations/health-is-ok-while-nodes-are-starved.md)
+- **partly fixed**: [`spate health` said `ok` while preempted statements waited for 1 s](operations/health-is-ok-while-overload-preempts-requests.md)
 - fixed: [`spate init` accepted endpoints of two stores](operations/init-accepts-one-endpoint-of-copy.md)
 - fixed: [`spate init` redirected a running cluster](operations/init-redirects-running-cluster.md)
 - fixed: [`spate init` redirected a running cluster to other servers](operations/init-with-other-endpoint-redirects-cluster.md)
@@ -643,6 +650,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [The names of partition groups were never removed](resource-limits/group-names-grow-without-bound.md)
 - fixed: [What idle connections retained had no bound in sum](resource-limits/idle-connections-exceed-proxy-memory.md)
 - fixed: [An idle transaction lost its snapshot below the memory limit](resource-limits/idle-snapshot-lost-below-memory-limit.md)
+- fixed: [Two retried imports that fit into a node's memory got 54000](resource-limits/imports-that-fit-get-54000.md)
 - fixed: [Large parameters and statements had no memory bound in sum](resource-limits/large-messages-exceed-memory.md)
 - fixed: [Statements with large parameters got 53200 instead of waiting](resource-limits/large-parameters-get-53200-instead-of-waiting.md)
 - fixed: [A large row closed the link to its node](resource-limits/large-row-closes-node-link.md)
@@ -886,6 +894,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 
 - fixed: [An adoption exited while the built-in store started](testing/adoption-exits-while-store-starts.md)
 - fixed: [A backup test read a file that a compaction had replaced](testing/backup-test-truncated-a-replaced-file.md)
+- **open**: [`scripts/run-on-machines` restarts a controller before the sockets of the killed one close](testing/controller-restart-precedes-close-of-sockets.md)
 - fixed: [The load driver's test server did not answer a ping](testing/driver-test-server-ignores-ping.md)
 - fixed: [A killed node of the simulator waited for a retransmission](testing/killed-simulated-node-awaits-retransmission.md)
 - fixed: [The control for missing fsyncs could lose two replicas](testing/missing-fsync-test-loses-two-checkpoints.md)

@@ -14,4 +14,4 @@ every `INSERT` then gave 0A000. A handler that is a deliberate fallback cannot b
 
 **Cost.** Such a routine always runs its handler, without an error.
 
-**Test.** `sql.TestWhenOthersCatchesUnimplementedFunction` and `sql.TestTriggerRunsHandlerForUnimplementedFunction`.
+**Test.** `sql.TestKnownBugWhenOthersHidesUnimplementedFunction`, `sql.TestWhenOthersCatchesUnimplementedFunction` and `sql.TestTriggerRunsHandlerForUnimplementedFunction`.
