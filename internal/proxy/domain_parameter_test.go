@@ -176,14 +176,41 @@ func TestExecuteChecksInferredDomainOfArgument(t *testing.T) {
 	}
 }
 
-// PostgreSQL gives 23514. See journal/bugs/types/second-use-of-parameter-skips-volatile-domain-check.md.
-func TestKnownBugSecondUseOfParameterSkipsVolatileDomainCheck(t *testing.T) {
+// The outcomes are those of PostgreSQL 18.
+func TestVolatileDomainOfParameterIsCheckedWithoutEvaluation(t *testing.T) {
 	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
 		conn := p.connect(t)
 		execute(t, conn, createVolatileDomain+"; INSERT INTO seats VALUES (1, '{1}')")
-		const query = "SELECT CASE WHEN price = 0 THEN $1::positive END, array_append(prices, $1)::text FROM seats"
-		result := conn.PgConn().ExecParams(t.Context(), query, [][]byte{[]byte("-1")}, nil, nil, nil).Read()
-		require.NoError(t, result.Err)
-		assert.Equal(t, "{1,-1}", string(result.Rows[0][1]))
+		for _, statement := range []string{
+			"SELECT CASE WHEN price = 0 THEN $1::positive END, array_append(prices, $1)::text FROM seats",
+			"SELECT $1::positive FROM seats WHERE price = 0",
+			"UPDATE seats SET price = $1 WHERE price = 0",
+		} {
+			execute(t, conn, "PREPARE p AS "+statement)
+			requireCode(t, "23514", conn.PgConn().ExecParams(t.Context(), statement, [][]byte{[]byte("-1")}, nil, nil, nil).Read().Err)
+			requireCode(t, "23514", conn.PgConn().Exec(t.Context(), "EXECUTE p (-1)").Close())
+			require.NoError(t, conn.PgConn().ExecParams(t.Context(), statement, [][]byte{[]byte("1")}, nil, nil, nil).Read().Err)
+			execute(t, conn, "EXECUTE p (1); DEALLOCATE p")
+		}
+	})
+}
+
+// The check accepts each value once. The outcomes are those of PostgreSQL 18.
+func TestCheckOfParameterReplacesNoCheckOfAnotherValue(t *testing.T) {
+	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
+		conn := p.connect(t)
+		execute(t, conn, `CREATE TABLE used (code int PRIMARY KEY);
+			CREATE FUNCTION use_code(int) RETURNS bool LANGUAGE plpgsql AS 'BEGIN INSERT INTO used VALUES ($1) ON CONFLICT DO NOTHING; RETURN FOUND; END';
+			CREATE DOMAIN fresh AS int CHECK (use_code(VALUE)); CREATE TABLE tickets (code fresh);
+			CREATE FUNCTION convert_code(int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN $1::fresh; END'`)
+		run := func(statement string, values ...[]byte) error {
+			return conn.PgConn().ExecParams(t.Context(), statement, values, nil, nil, nil).Read().Err
+		}
+		requireCode(t, "23514", run("INSERT INTO tickets VALUES ($1), (1)", []byte("1")))
+		requireCode(t, "23514", run("INSERT INTO tickets VALUES ($1), ($2)", []byte("1"), []byte("1")))
+		requireCode(t, "23514", run("SELECT CASE WHEN random() < 0 THEN $1::fresh END, convert_code(1)", []byte("1")))
+		require.NoError(t, run("INSERT INTO tickets VALUES (3), ($2), ($1)", []byte("1"), []byte("2")))
+		require.NoError(t, run("SELECT $1::fresh FROM tickets WHERE code = 0", []byte("4")))
+		assert.Equal(t, "1,2,3,4", queryText(t, conn, "SELECT string_agg(code::text, ',' ORDER BY code) FROM used"))
 	})
 }

@@ -32,8 +32,64 @@ func withParameterChecks(parameterTypes []*types.Type, run exec.Step) exec.Step 
 	return run
 }
 
-// compileParameterCheck returns Program.ParameterCheck for p. The execution of p can repeat a check, so that omits the domains
-// whose constraints can call a volatile function.
+// domainValue identifies a value of a domain, or of an array of one.
+type domainValue struct {
+	declaredOID types.OID
+	encoding    string
+}
+
+func newDomainValue(t *types.Type, value types.Value) domainValue {
+	return domainValue{t.GetDeclaredOID(), string(t.AppendField(nil, 1, value))}
+}
+
+// addParameterChecks makes p begin with the checks of declaredTypes, which holds nil for an inferred type, and of the domains that
+// Program.ParameterCheck omits. Those are volatile, so each replaces the first check of the same value by a cast, a call or a writer.
+func (c *compiler) addParameterChecks(p *Program, declaredTypes []*types.Type) {
+	parameterTypes, run := slices.Clone(c.ParameterTypes), p.run
+	checkedTypes := make([]*types.Type, max(len(declaredTypes), len(parameterTypes)))
+	copy(checkedTypes, declaredTypes)
+	var volatileIndexes []int
+	for index, t := range parameterTypes {
+		if t == nil || !t.HasDomain() && !t.HasDomainField() || !bind.HasVolatileCheck(c.runtime, c.Namespace.Catalog, t) {
+			continue
+		}
+		c.CallsVolatileRoutine = c.CallsVolatileRoutine || c.Namespace.Catalog.TypeHasVolatileAccess(t)
+		if checkedTypes[index] = t; t.HasDomain() {
+			volatileIndexes = append(volatileIndexes, index)
+		}
+	}
+	if volatileIndexes != nil {
+		p.run = func(f *exec.Frame) error {
+			r := getRuntime(f)
+			r.checkedParameters = map[domainValue]int{}
+			for _, index := range volatileIndexes {
+				r.checkedParameters[newDomainValue(parameterTypes[index], f.Parameters[index])]++
+			}
+			err := run(f)
+			r.checkedParameters = nil
+			return err
+		}
+	}
+	p.run = withParameterChecks(checkedTypes, p.run)
+}
+
+// consumeParameterCheck reports whether the check of a parameter replaces one of value as t. Each replaces one at most, and none in a routine.
+func (r *Runtime) consumeParameterCheck(t *types.Type, value types.Value) bool {
+	if len(r.checkedParameters) == 0 || r.callDepth > 0 {
+		return false
+	}
+	key := newDomainValue(t, value)
+	count := r.checkedParameters[key]
+	if count > 1 {
+		r.checkedParameters[key]--
+	} else {
+		delete(r.checkedParameters, key)
+	}
+	return count > 0
+}
+
+// compileParameterCheck returns Program.ParameterCheck for p. The execution of p can repeat a check, so that leaves the domains
+// whose constraints can call a volatile function to addParameterChecks.
 func (r *Runtime) compileParameterCheck(p *Program) (*Program, error) {
 	checkedTypes := collect.Map(p.ParameterTypes, func(t *types.Type) *types.Type {
 		if !t.HasDomain() && !t.HasDomainField() || bind.HasVolatileCheck(r, p.namespace.Catalog, t) {
@@ -63,7 +119,7 @@ func (r *Runtime) RunWithoutDomainChecks(run func() error) error {
 
 // CheckDomain implements builtin.DomainChecker.
 func (r *Runtime) CheckDomain(t *types.Type, value types.Value) error {
-	if r.areBodiesUnchecked || r.uncheckedDepth == r.callDepth+1 {
+	if r.areBodiesUnchecked || r.uncheckedDepth == r.callDepth+1 || r.consumeParameterCheck(t, value) {
 		return nil
 	}
 	if t.Element != nil && t.Element.HasDomain() && !value.IsNull() {

@@ -149,7 +149,7 @@ func (e *Engine) Compile(ctx context.Context, txn kv.Txn, session *Session, stat
 		})
 		declaredTypes := slices.Clone(c.ParameterTypes)
 		c.compileStatement(p, statement)
-		p.run = withParameterChecks(declaredTypes, p.run)
+		c.addParameterChecks(p, declaredTypes)
 	})
 	if err == nil {
 		p.ParameterCheck, err = r.compileParameterCheck(p)

@@ -65,6 +65,8 @@ type statementState struct {
 	uncheckedDepth int
 	// areBodiesUnchecked extends that call to the routines that it runs, until one enters an exception block.
 	areBodiesUnchecked bool
+	// checkedParameters counts the parameters that passed a volatile check before the statement, and that it has not checked again.
+	checkedParameters map[domainValue]int
 	// usesZoneAbbreviations is set by GetAbbreviationZone.
 	usesZoneAbbreviations bool
 	childCaches           table.ChildCaches

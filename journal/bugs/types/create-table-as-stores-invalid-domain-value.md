@@ -6,6 +6,6 @@ Found by an independent tester (a model). `CREATE TABLE copied AS SELECT array_a
 
 **Fix.** The statement checks all its parameters before it runs. The first version did so for every `SELECT`, because `findInnerQuery` assumes a schema change; `TestVolatileDomainCheckRunsOnce` failed.
 
-**Cost.** In these statements a check can run more than once, as for `$1::positive`.
+**Cost.** In these statements a check could run more than once, as for `$1::positive`. [A check before every statement](second-use-of-parameter-skips-volatile-domain-check.md) has since replaced this one.
 
 **Test.** `proxy.TestCreateTableAsChecksDomainOfParameter`.

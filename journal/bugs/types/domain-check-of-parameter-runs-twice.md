@@ -6,6 +6,6 @@ Found by an independent tester (a model), before any release had it. `INSERT ...
 
 **Fix.** Bind omits every domain whose constraints can call a volatile function. The plan checks such a parameter where it is an operand of a built-in function, as in `lag(price, 1, $1)`. A routine's argument gets no second check.
 
-**Cost.** Such a parameter is not checked if no row uses it, as in 0.5.0.
+**Cost.** Such a parameter was not checked if no row used it, as in 0.5.0, until [a later fix](second-use-of-parameter-skips-volatile-domain-check.md).
 
 **Test.** `proxy.TestVolatileDomainCheckRunsOnce`.
