@@ -55,9 +55,15 @@ func (s *scope) bindWindowCall(syntax *ast.FuncCall, name string) *tree.Expressi
 			panic(failure.NewUnsupported("FILTER or named notation for window function %s", name))
 		}
 		function := failure.Must(builtin.ResolveFunction(name, tree.GetTypes(arguments), overloads...))
-		// An untyped default of lag or lead takes the domain of the first argument, which the resolution drops from an array.
-		if len(arguments) == 3 && arguments[2].IsUnknown() && arguments[0].ValueType.HasDomain() && !s.usesOldBinding() {
-			function.Arguments[2] = arguments[0].ValueType
+		// The result and an untyped default of lag or lead take the domain of the first argument, which the resolution drops from an array.
+		if (name == "lag" || name == "lead") && arguments[0].ValueType.HasDomain() && !s.usesOldBinding() {
+			shifted := arguments[0].ValueType
+			if len(arguments) == 3 && arguments[2].IsUnknown() {
+				function.Arguments[2] = shifted
+			}
+			if len(arguments) < 3 || arguments[2].IsUnknown() || arguments[2].ValueType.GetDeclaredOID() == shifted.GetDeclaredOID() {
+				function.Result = shifted
+			}
 		}
 		added.Call = s.newResolvedCall(function, arguments)
 	} else {

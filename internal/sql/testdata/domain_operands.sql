@@ -46,3 +46,9 @@ SELECT price = '-1', price IN ('-1', '2'), coalesce(price, '-1'), nullif(price, 
 SELECT count(*) FROM seats WHERE price BETWEEN '-1' AND '5'
     SELECT 1: count bigint
     1
+SELECT pg_typeof(lead(prices) OVER ())::text, pg_typeof(lag(prices, 1, '{1}') OVER ())::text, pg_typeof(lag(prices, 1, prices) OVER ())::text FROM seats LIMIT 1
+    SELECT 1: pg_typeof text, pg_typeof text, pg_typeof text
+    amount[]|amount[]|amount[]
+SELECT pg_typeof(lead(price, 1, NULL) OVER ())::text, pg_typeof(lag(price, 1, 0) OVER ())::text, pg_typeof(first_value(prices) OVER ())::text FROM seats LIMIT 1
+    SELECT 1: pg_typeof text, pg_typeof text, pg_typeof text
+    amount|integer|amount[]
