@@ -26,7 +26,7 @@ var (
 // grammar maps each symbol to its alternatives. In a file, a line "name: a | b" adds alternatives, and an indented line
 // continues the previous one. <name> expands to a random alternative, and <name1> to the same one throughout a session.
 // The symbol session yields statements that " ;; " separates. A statement that starts with "?" is rare: Spate may refuse it
-// with 0A000, which ends the session.
+// with 0A000, which ends the session. One that starts with "@" runs on a second connection.
 type grammar map[string][]string
 
 var symbolPattern = regexp.MustCompile(`<[a-z_]+\d?>`)
@@ -53,7 +53,7 @@ func (g grammar) expand(random *rand.Rand, text string, fixed map[string]string)
 
 // getOutcome returns the SQLSTATE of statement, or its command tag and rows.
 func getOutcome(t *testing.T, conn *pgconn.PgConn, statement string) string {
-	results, err := conn.Exec(t.Context(), strings.TrimPrefix(statement, "?")).ReadAll()
+	results, err := conn.Exec(t.Context(), strings.TrimLeft(statement, "?@")).ReadAll()
 	if failure, ok := errors.AsType[*pgconn.PgError](err); ok {
 		return failure.Code
 	}
@@ -80,28 +80,42 @@ func TestGeneratedSessionsMatchPostgres(t *testing.T) {
 	}
 }
 
-func compareSessions(t *testing.T, rules grammar) {
-	startSession := func(t *testing.T, conn *pgconn.PgConn, number int) {
-		for _, statement := range []string{"ROLLBACK", "DISCARD ALL", fmt.Sprintf("CREATE SCHEMA s%d; SET search_path = s%[1]d; SET timezone = 'UTC'", number)} {
-			require.NoError(t, conn.Exec(t.Context(), statement).Close())
-		}
+// connectionPair holds the connections of a generated session.
+type connectionPair struct{ first, second *pgconn.PgConn }
+
+func (c connectionPair) startSession(t *testing.T, number int) {
+	settings := fmt.Sprintf("SET search_path = s%d; SET timezone = 'UTC'", number)
+	for _, statement := range []string{"ROLLBACK", "DISCARD ALL", fmt.Sprintf("CREATE SCHEMA s%d; %s", number, settings)} {
+		require.NoError(t, c.first.Exec(t.Context(), statement).Close())
 	}
-	reference, random := pgtest.Connect(t, nil), rand.New(rand.NewPCG(*sessionSeed, 0))
+	require.NoError(t, c.second.Exec(t.Context(), settings).Close())
+}
+
+func (c connectionPair) runStatement(t *testing.T, statement string) string {
+	if statement[0] == '@' {
+		return getOutcome(t, c.second, statement)
+	}
+	return getOutcome(t, c.first, statement)
+}
+
+func compareSessions(t *testing.T, rules grammar) {
+	config, random := pgtest.CreateDatabase(t), rand.New(rand.NewPCG(*sessionSeed, 0))
+	reference := connectionPair{pgtest.ConnectConfig(t, config), pgtest.ConnectConfig(t, config)}
 	sessions, outcomes := make([][]string, *sessionCount), make([][]string, *sessionCount)
 	for number := range sessions {
-		startSession(t, reference, number)
+		reference.startSession(t, number)
 		sessions[number] = strings.Split(rules.expand(random, "<session>", map[string]string{}), " ;; ")
 		for _, statement := range sessions[number] {
-			outcomes[number] = append(outcomes[number], getOutcome(t, reference, statement))
+			outcomes[number] = append(outcomes[number], reference.runStatement(t, statement))
 		}
 		require.NotContains(t, outcomes[number], sqlerr.SyntaxError, sessions[number])
 	}
 	runWithProxy(t, 3, func(t *testing.T, p *testProxy) {
-		conn := p.connect(t).PgConn()
+		connections := connectionPair{p.connect(t).PgConn(), p.connect(t).PgConn()}
 		for number, statements := range sessions {
-			startSession(t, conn, number)
+			connections.startSession(t, number)
 			for index, statement := range statements {
-				expected, actual := outcomes[number][index], getOutcome(t, conn, statement)
+				expected, actual := outcomes[number][index], connections.runStatement(t, statement)
 				if actual == expected {
 					continue
 				}

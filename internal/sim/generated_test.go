@@ -59,11 +59,28 @@ func splitList(list string) []string { return strings.Fields(strings.ReplaceAll(
 func TestGeneratedSQLMatchesPostgres(t *testing.T) {
 	skipUnlessSelected(t)
 	pgtest.Connect(t, nil) // skips the test without a server
-	runGeneratedSQL(t, func(t *testing.T) *pgconn.PgConn {
-		conn := pgtest.Connect(t, nil)
-		require.NoError(t, conn.Exec(t.Context(), "SET synchronous_commit = off; CREATE FUNCTION spate_split(text, text) RETURNS int RETURN 0").Close())
-		return conn
-	})
+	runGeneratedSQL(t, connectPostgresForReplay)
+}
+
+// TestGeneratedLockOrderMatchesPostgres covers the locks of MERGE, FOR UPDATE and LOCK TABLE, and the sequence values of their holders.
+func TestGeneratedLockOrderMatchesPostgres(t *testing.T) {
+	pgtest.Connect(t, nil) // skips the test without a server
+	sim.MarkParallel(t)
+	for seed := *sim.FirstSeed; seed < *sim.FirstSeed+*sim.SeedCount/2; seed++ {
+		script := sqlgen.GenerateScript(seed, "ordered-locks")
+		script.Faults, script.Cluster.Switches = sqlgen.NoFaults, tuning.Switches{}
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			if failure := (&sqlgen.Runner{ConnectReference: connectPostgresForReplay}).RunScript(t, script); failure != nil {
+				t.Error(failure.FormatReport())
+			}
+		})
+	}
+}
+
+func connectPostgresForReplay(t *testing.T) *pgconn.PgConn {
+	conn := pgtest.Connect(t, nil)
+	require.NoError(t, conn.Exec(t.Context(), "SET synchronous_commit = off; CREATE FUNCTION spate_split(text, text) RETURNS int RETURN 0").Close())
+	return conn
 }
 
 func runGeneratedSQL(t *testing.T, connectReference sqlgen.ConnectFunc) {

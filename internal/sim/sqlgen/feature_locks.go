@@ -16,8 +16,27 @@ type lockGrant struct{ id int }
 
 const sessionLockText = "SELECT pg_advisory_lock(1, ?)"
 
+var rowLockTexts = []string{
+	"SELECT id FROM mutexes WHERE id = ? FOR UPDATE", "SELECT id FROM mutexes WHERE id = ? FOR NO KEY UPDATE", "UPDATE mutexes SET owner = 1 WHERE id = ?",
+}
+
 // addLocks adds critical sections: a client takes an advisory lock, or locks a row or its table, and then uses a row of another table.
 func addLocks(g *grammar) {
+	addCriticalSections(g, nil, []string{"SELECT pg_advisory_xact_lock(?)"}, []string{sessionLockText}, rowLockTexts)
+}
+
+// addOrderedLocks adds critical sections that draw sequence values, and whose row lock can also be that of a MERGE.
+func addOrderedLocks(g *grammar) {
+	const merge = "MERGE INTO mutexes USING (VALUES (?::int)) source (id) ON mutexes.id = source.id WHEN MATCHED THEN UPDATE SET owner = 1"
+	addSequences(g)
+	addCriticalSections(g, g.drawEventInsert, append([]string{merge, merge}, rowLockTexts...))
+	sections := slices.Clone(g.transactions[len(g.transactions)-1:]) // They replace the other transactions, and also occur where a script has few shapes.
+	g.transactions, g.rareTransactions = sections, append(g.rareTransactions, sections...)
+	g.checks = append(g.checks, historyCheck{CheckSequences, checkSequenceOrderOfHolders})
+}
+
+// addCriticalSections takes its locks with one of lockTextSets. drawLockedStatement, unless it is nil, supplies the first statement under a lock.
+func addCriticalSections(g *grammar, drawLockedStatement func() Statement, lockTextSets ...[]string) {
 	g.addSetup("CREATE TABLE mutexes (id int PRIMARY KEY, owner int)")
 	g.addSetup("CREATE TABLE documents (id int PRIMARY KEY, version int NOT NULL DEFAULT 0)")
 	for _, name := range []string{"mutexes", "documents"} {
@@ -36,9 +55,7 @@ func addLocks(g *grammar) {
 		s.replay = acceptObservedResult
 		return s
 	})
-	lockTexts := pickRandom(g.shape, []string{"SELECT pg_advisory_xact_lock(?)"}, []string{sessionLockText}, []string{
-		"SELECT id FROM mutexes WHERE id = ? FOR UPDATE", "SELECT id FROM mutexes WHERE id = ? FOR NO KEY UPDATE", "UPDATE mutexes SET owner = 1 WHERE id = ?",
-	})
+	lockTexts := pickRandom(g.shape, lockTextSets...)
 	g.transactions = append(g.transactions, func() Transaction {
 		id := g.drawKey()
 		statements := g.drawFragments(pickRandom(g.shape, 0, 0, 1))
@@ -46,7 +63,11 @@ func addLocks(g *grammar) {
 		if strings.Contains(lock.Text, "mutexes") && g.values.IntN(8) == 0 {
 			lock, g.needsBlock = newStatement("LOCK mutexes IN "+pickRandom(g.values, "EXCLUSIVE", "ACCESS EXCLUSIVE")+" MODE"), true
 		}
-		statements = append(statements, lock.withAnnotation(lockGrant{id}), readVersion(id))
+		statements = append(statements, lock.withAnnotation(lockGrant{id}))
+		if drawLockedStatement != nil {
+			statements = append(statements, drawLockedStatement())
+		}
+		statements = append(statements, readVersion(id))
 		if !g.isChosen(4) {
 			write := newStatement("UPDATE documents SET version = version + 1 WHERE id = ? RETURNING version", id)
 			statements = append(statements, write.withAnnotation(versionAccess{id: id, isWrite: true}))
@@ -69,6 +90,31 @@ func checkMutualExclusion(h *history) *Failure {
 		for _, other := range grants[:index] {
 			if grant.annotation == other.annotation && max(grant.ReceivedAt, other.ReceivedAt) < min(grant.execution.end.SentAt, other.execution.end.SentAt) {
 				return newFailure(CheckMutualExclusion, grant.execution, "it held lock %d together with %s", grant.annotation.id, other.execution.getName())
+			}
+		}
+	}
+	return nil
+}
+
+// checkSequenceOrderOfHolders verifies that the sequence values which are drawn under a lock ascend with the versions of its document.
+func checkSequenceOrderOfHolders(h *history) *Failure {
+	type section struct {
+		execution       *execution
+		id, version     int
+		lowest, highest int
+	}
+	var sections []section
+	for grant := range listAnnotatedResults[lockGrant](h.executions...) {
+		if e := grant.execution; e.isCommitted() && len(e.results) == len(e.Statements) { // The insert and the read follow the lock.
+			values, version := e.results[grant.index+1].listIntegers(), e.results[grant.index+2].listIntegers()[0]
+			sections = append(sections, section{e, grant.annotation.id, version, slices.Min(values), slices.Max(values)})
+		}
+	}
+	for _, later := range sections {
+		for _, earlier := range sections {
+			if earlier.id == later.id && earlier.version < later.version && earlier.highest >= later.lowest {
+				return newFailure(CheckSequences, later.execution, "it got the value %d under lock %d, whose earlier holder %s got %d",
+					later.lowest, later.id, earlier.execution.getName(), earlier.highest)
 			}
 		}
 	}

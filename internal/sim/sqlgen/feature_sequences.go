@@ -25,17 +25,20 @@ func addSequences(g *grammar) {
 		newProduction("DELETE FROM events WHERE id = ANY (ARRAY(SELECT id FROM events ORDER BY id LIMIT 2"+g.pickText("", " FOR UPDATE")+")) RETURNING id"),
 		newProduction("UPDATE events SET attempts = attempts + 1 WHERE id = (SELECT max(id) FROM events WHERE topic = ?)", g.drawKey),
 	)
-	insert := func() Statement {
-		topic, rowCount := g.drawKey(), pickRandom(g.shape, 1, 1, 3, 10)
-		s := newStatement("INSERT INTO events (topic) VALUES (?)"+strings.Repeat(", (?)", rowCount-1)+" RETURNING id", slices.Repeat([]int{topic}, rowCount)...)
-		s.replay = func(r *replayer, _ *execution, observed *Result) (Result, *Failure) {
-			return r.runText("INSERT INTO events (id, topic) SELECT unnest('{"+strings.Join(observed.Rows, ",")+"}'::bigint[]), ? RETURNING id", topic), nil
-		}
-		return s.withAnnotation(sequenceUse{})
-	}
-	g.addStatements(insert)
-	g.transactions = append(g.transactions, func() Transaction { return g.newTransaction(append(g.drawFragments(g.shape.IntN(2)), insert())...) })
+	g.addStatements(g.drawEventInsert)
+	g.transactions = append(g.transactions, func() Transaction {
+		return g.newTransaction(append(g.drawFragments(g.shape.IntN(2)), g.drawEventInsert())...)
+	})
 	g.checks = append(g.checks, historyCheck{CheckSequences, checkSequenceOrder})
+}
+
+func (g *grammar) drawEventInsert() Statement {
+	topic, rowCount := g.drawKey(), pickRandom(g.shape, 1, 1, 3, 10)
+	s := newStatement("INSERT INTO events (topic) VALUES (?)"+strings.Repeat(", (?)", rowCount-1)+" RETURNING id", slices.Repeat([]int{topic}, rowCount)...)
+	s.replay = func(r *replayer, _ *execution, observed *Result) (Result, *Failure) {
+		return r.runText("INSERT INTO events (id, topic) SELECT unnest('{"+strings.Join(observed.Rows, ",")+"}'::bigint[]), ? RETURNING id", topic), nil
+	}
+	return s.withAnnotation(sequenceUse{})
 }
 
 // checkSequenceOrder verifies that a value exceeds those of every transaction that committed before its request was sent.

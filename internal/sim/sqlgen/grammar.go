@@ -19,6 +19,8 @@ var (
 		"counters": addCounters, "items": addItems, "foreign-keys": addForeignKeys, "claims": addClaims, "locks": addLocks, "sequences": addSequences,
 		"resets": addResets, "queues": addQueues, "references": addReferenceLocks,
 	}
+	// combinedFeatures create the tables of several others, so a script has one only if it is named.
+	combinedFeatures  = map[string]func(*grammar){"ordered-locks": addOrderedLocks}
 	compositeFeatures = []func(*grammar){addTriggers, addRoutines, addSavepoints, addCursors, addTimeouts, addProvisionalReads, addSchemaChanges, addLockingReads}
 )
 
@@ -214,7 +216,11 @@ func GenerateScript(seed uint64, featureNames ...string) *Script {
 		}
 	}
 	for _, name := range featureNames {
-		tableFeatures[name](g)
+		if addFeature := combinedFeatures[name]; addFeature != nil {
+			addFeature(g)
+		} else {
+			tableFeatures[name](g)
+		}
 	}
 	for _, addFeature := range compositeFeatures {
 		if g.isChosen(3) {

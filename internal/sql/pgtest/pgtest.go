@@ -19,21 +19,33 @@ const DSNVariable = "SPATE_TEST_POSTGRES_DSN"
 // It skips the test if DSNVariable is unset. onNotice may be nil.
 func Connect(t testing.TB, onNotice pgconn.NoticeHandler) *pgconn.PgConn {
 	t.Helper()
+	config := CreateDatabase(t)
+	config.OnNotice = onNotice
+	return ConnectConfig(t, config)
+}
+
+// ConnectConfig returns a connection that is closed after the test.
+func ConnectConfig(t testing.TB, config *pgconn.Config) *pgconn.PgConn {
+	t.Helper()
+	ctx := context.Background() // t.Context() ends before the cleanup runs.
+	connection, err := pgconn.ConnectConfig(ctx, config.Copy())
+	require.NoError(t, err)
+	t.Cleanup(func() { connection.Close(ctx) })
+	return connection
+}
+
+// CreateDatabase returns the configuration of a database as Connect creates it.
+func CreateDatabase(t testing.TB) *pgconn.Config {
+	t.Helper()
 	if os.Getenv(DSNVariable) == "" {
 		t.Skipf("set %s to compare with PostgreSQL 18", DSNVariable)
 	}
 	config, err := pgconn.ParseConfig(os.Getenv(DSNVariable))
 	require.NoError(t, err)
 	ctx := context.Background() // t.Context() ends before the cleanup runs.
-	connect := func() *pgconn.PgConn {
-		connection, err := pgconn.ConnectConfig(ctx, config.Copy())
-		require.NoError(t, err)
-		t.Cleanup(func() { connection.Close(ctx) })
-		return connection
-	}
-	administrator, database := connect(), "spate_test_"+strings.ToLower(rand.Text())
+	administrator, database := ConnectConfig(t, config), "spate_test_"+strings.ToLower(rand.Text())
 	require.NoError(t, administrator.Exec(ctx, "CREATE DATABASE "+database+" TEMPLATE template0 LOCALE 'C' LOCALE_PROVIDER builtin BUILTIN_LOCALE 'C.UTF-8' ENCODING 'UTF8'").Close())
 	t.Cleanup(func() { require.NoError(t, administrator.Exec(ctx, "DROP DATABASE "+database+" WITH (FORCE)").Close()) })
-	config.Database, config.OnNotice = database, onNotice
-	return connect()
+	config.Database = database
+	return config
 }

@@ -13,4 +13,7 @@ break every routine that only passes such a column on.
 the query's expression: the row showed `é`, and neither `= 'é'` nor `= 'É'` found it. A PL/pgSQL variable that copied the argument also kept the default collation. A fix must rebuild such indexes or keep queries from using them, and would leave
 stored generated columns different from their expression. It was not kept.
 
+**Rejected without code.** Passing the collation only to routines that are not `IMMUTABLE`, or only to those defined since 0.6.0. The quoted body of an old indexed routine can call either kind, so its keys could still change.
+Keeping the old rule during the evaluation of an index gives the mismatch above.
+
 **Test.** `sql.TestKnownBugRoutineArgumentLosesCollation`.
