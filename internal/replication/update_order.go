@@ -18,7 +18,7 @@ import (
 type updateOrder struct {
 	// predecessors maps each row that has taken a primary key or an entry of a unique index to the remaining rows that had it.
 	predecessors map[string][]string
-	// sortedKeys has the keys of predecessors, each after its predecessors, except within a cycle.
+	// sortedKeys has the keys of predecessors, each after its predecessors, except within a cycle. Primary keys are in order there too.
 	sortedKeys [][]byte
 }
 
@@ -39,8 +39,28 @@ func (s *stream) orderUpdates(ctx context.Context, plan *tablePlan, parts []node
 	if plan.releasedKeys != nil {
 		err = s.addIndexPredecessors(ctx, plan, parts)
 	}
-	plan.sortedKeys = sortTopologically(plan.predecessors)
+	plan.sortedKeys = plan.restorePrimaryKeyOrder(sortTopologically(plan.predecessors))
 	return err
+}
+
+// restorePrimaryKeyOrder moves each row of sorted that has released a primary key before the row that has taken it. That changes the
+// order only if predecessors has a cycle, which then affects no consumer that lacks the unique indexes.
+func (p *tablePlan) restorePrimaryKeyOrder(sorted [][]byte) (ordered [][]byte) {
+	if len(p.oldKeys) == 0 {
+		return sorted
+	}
+	isOrdered := map[string]bool{}
+	for _, first := range sorted {
+		chainStart := len(ordered)
+		for key := string(first); p.predecessors[key] != nil && !isOrdered[key]; key = p.newKeys[key] {
+			ordered, isOrdered[key] = append(ordered, []byte(key)), true
+			if _, hasArrived := p.oldKeys[key]; !hasArrived {
+				break
+			}
+		}
+		slices.Reverse(ordered[chainStart:])
+	}
+	return ordered
 }
 
 func (s *stream) addIndexPredecessors(ctx context.Context, plan *tablePlan, parts []nodestate.Changes) error {

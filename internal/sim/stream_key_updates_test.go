@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -11,6 +12,7 @@ import (
 
 	"spate/internal/history"
 	"spate/internal/kv/tuning"
+	"spate/internal/protocol/pgoutput"
 	"spate/internal/protocol/pgoutput/pgoutputtest"
 )
 
@@ -113,34 +115,84 @@ func hasValidOrder(before, after []keyedRow) bool {
 	return slices.Equal(current, final)
 }
 
+// drawKeyUpdates returns scripts that update the keys of loads and of items, and the rows that items has after its script.
+func drawKeyUpdates(random *rand.Rand, rows []keyedRow) (loadScript, itemScript string, updated []keyedRow) {
+	const valueCount = 8
+	updated = slices.Clone(rows)
+	for range random.IntN(40) {
+		column, value, index := random.IntN(2), random.IntN(valueCount), random.IntN(len(rows))
+		loadScript += fmt.Sprintf("UPDATE loads SET id = %[1]d, amount = amount + 1 WHERE id = %[2]d AND NOT EXISTS (SELECT FROM loads WHERE id = %[1]d); ",
+			value, random.IntN(valueCount))
+		if !slices.ContainsFunc(updated, func(row keyedRow) bool { return row[column] == value }) {
+			itemScript += fmt.Sprintf("UPDATE items SET %s = %d, amount = amount + 1 WHERE id = %d; ", []string{"id", "label"}[column], value, updated[index][0])
+			updated[index][column] = value
+		}
+	}
+	return loadScript, itemScript, updated
+}
+
 // Every transaction updates loads. It updates items, which has a unique column, unless that would be the known bug below.
 func TestStreamWithoutDeletesFollowsRandomUpdatesOfKeys(t *testing.T) {
-	const valueCount = 8
 	runWithStream(t, Options{NodeCount: 2, HistoryPeriod: history.DefaultPeriod}, func(f *streamFixture) {
 		f.readChanges("DELETE FROM items WHERE id > 4; INSERT INTO loads SELECT id, 100 * id FROM items")
 		f.publishOnly("insert, update")
 		random, rows, itemScriptCount := rand.New(rand.NewPCG(1, 2)), []keyedRow{{0, 0}, {1, 1}, {2, 2}, {3, 3}, {4, 4}}, 0
 		for range 60 {
-			var loadScript, itemScript strings.Builder
-			updated := slices.Clone(rows)
-			for range random.IntN(40) {
-				column, value, index := random.IntN(2), random.IntN(valueCount), random.IntN(len(rows))
-				fmt.Fprintf(&loadScript, "UPDATE loads SET id = %[1]d, amount = amount + 1 WHERE id = %[2]d AND NOT EXISTS (SELECT FROM loads WHERE id = %[1]d); ",
-					value, random.IntN(valueCount))
-				if !slices.ContainsFunc(updated, func(row keyedRow) bool { return row[column] == value }) {
-					fmt.Fprintf(&itemScript, "UPDATE items SET %s = %d, amount = amount + 1 WHERE id = %d; ", []string{"id", "label"}[column], value, updated[index][0])
-					updated[index][column] = value
-				}
-			}
+			script, itemScript, updated := drawKeyUpdates(random, rows)
 			if hasValidOrder(rows, updated) {
-				loadScript.WriteString(itemScript.String())
+				script += itemScript
 				rows, itemScriptCount = updated, itemScriptCount+1
 			}
-			f.admin.mustRunScript(loadScript.String() + "UPDATE items SET amount = amount + 1 WHERE id = 0")
+			f.admin.mustRunScript(script + "UPDATE items SET amount = amount + 1 WHERE id = 0")
 		}
 		require.Greater(f, itemScriptCount, 20)
 		require.NoError(f, f.catchUp(f.T, f.admin))
 		f.requireEqualTables(f.T, f.admin)
+	})
+}
+
+// The consumer has no unique index, and must end each transaction with the publisher's rows. A copy with the index must fail exactly if no order is valid.
+func TestUpdatesWithoutValidOrderStopOnlyAConsumerWithTheIndex(t *testing.T) {
+	runWithStream(t, Options{NodeCount: 1, HistoryPeriod: history.DefaultPeriod}, func(f *streamFixture) {
+		type transaction struct {
+			script     string
+			hasOrder   bool
+			finalItems []pgoutputtest.Row
+		}
+		f.readChanges("DELETE FROM items WHERE id > 4")
+		f.publishOnly("insert, update")
+		var pending []transaction
+		random, rows := rand.New(rand.NewPCG(1, 2)), []keyedRow{{0, 0}, {1, 1}, {2, 2}, {3, 3}, {4, 4}}
+		for range 150 {
+			_, script, updated := drawKeyUpdates(random, rows)
+			results := f.admin.mustRunScript(fmt.Sprintf("%sUPDATE items SET amount = amount + 1 WHERE id = %d; TABLE items", script, updated[0][0]))
+			pending = append(pending, transaction{script, hasValidOrder(rows, updated), pgoutputtest.DecodeResult(results[len(results)-1])})
+			rows = updated
+		}
+
+		items, failureCount := f.Tables["items"], 0
+		items.UniqueColumn = ""
+		initialItems := items.ListRows()
+		f.checkTransaction = func(messages []pgoutput.Message) (err error) {
+			expected, indexed := pending[0], pgoutputtest.Replica{Tables: newStreamedTables()}
+			require.Equal(f, pgoutputtest.FormatRows(expected.finalItems), pgoutputtest.FormatRows(items.ListRows()), expected.script)
+			for _, row := range initialItems {
+				require.NoError(f, indexed.Tables["items"].Insert(row))
+			}
+			for _, message := range messages {
+				_, applyErr := indexed.Apply(message)
+				err = errors.Join(err, applyErr)
+			}
+			if pending, initialItems = pending[1:], expected.finalItems; expected.hasOrder {
+				return err
+			}
+			require.ErrorContains(f, err, "is a duplicate", expected.script)
+			failureCount++
+			return nil
+		}
+		require.NoError(f, f.catchUp(f.T, f.admin))
+		require.Empty(f, pending)
+		require.Greater(f, failureCount, 10)
 	})
 }
 
