@@ -122,6 +122,7 @@ func TestRepeatedCatalogReadOfCommitBlocksNoOtherDatabase(t *testing.T) {
 			commit := startCall(migration.commit)
 			commit.requireBlocked(t)
 			require.NoError(t, startCall(beginChange(2, laterObject).commit).wait(t))
+			time.Sleep(convergenceDelay) // The read must outlast coordinator.commitRecheckTimeout, or the commit repeats it and accepts laterObject too.
 			finishRead()
 			if err := commit.wait(t); laterObject == readObject {
 				require.ErrorAs(t, err, new(*kv.RetryError))

@@ -15,6 +15,9 @@ import (
 
 // This test passes while its bug shows. See journal/bugs/backup-and-replication/restore-of-wide-rows-exceeds-memory.md.
 func TestKnownBugWritersOfWideRowsWaitWithUncountedValues(t *testing.T) {
+	if !isInChildProcess(t) { // The second collection would free what earlier tests have left in a sync.Pool.
+		return
+	}
 	synctest.Test(t, func(t *testing.T) {
 		const writerCount, valueBytes = 24, 4_000_000
 		c := newClient(t, sql.Options{StatementMemoryBytes: valueBytes}, "CREATE TABLE documents (id int PRIMARY KEY, body text)")
