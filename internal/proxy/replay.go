@@ -70,24 +70,26 @@ func (c *client) updateReplayPoint(point *replayPoint, q *query, index int) *rep
 	if !c.canUndoCommand(q.command, point) {
 		return nil
 	}
-	if q.command != nil && q.command.GetExecuteStmt() == nil && q.command.GetDeclareCursorStmt() == nil {
-		if c.transaction.link == nil && c.batch.isEmpty() {
-			return nil
-		} else if point != nil && point.statements == nil && (q.command.GetPrepareStmt() != nil || q.command.GetDeallocateStmt() != nil) {
-			point.statements = maps.Clone(c.statements)
-		}
-		return point
-	}
-	switch t := c.transaction; {
-	case t.link != nil || !c.batch.isEmpty() || point != nil && point.statementIndex == index:
-		return point
+	switch {
+	case c.transaction.link != nil || !c.batch.isEmpty():
+	case !queuesStep(q.command):
+		return nil
+	case point != nil && point.statementIndex == index:
 	case len(c.portals.bound) > 0:
 		return nil
 	default:
 		point = new(c.newReplayPoint())
 		point.statementIndex = index
-		return point
 	}
+	if point != nil && point.statements == nil && (q.command.GetPrepareStmt() != nil || q.command.GetDeallocateStmt() != nil) {
+		point.statements = maps.Clone(c.statements)
+	}
+	return point
+}
+
+// queuesStep reports whether a statement can start a batch, in which no replayPoint can be created. command is nil for a remote statement.
+func queuesStep(command *ast.Node) bool {
+	return command == nil || command.GetExecuteStmt() != nil || command.GetDeclareCursorStmt() != nil || command.GetPrepareStmt() != nil
 }
 
 // rewindTo returns the session to point, which may be nil, if err would not have failed a transaction of one request.

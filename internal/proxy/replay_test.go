@@ -56,6 +56,31 @@ func TestTransactionWithCommandIsReplayed(t *testing.T) {
 	}
 }
 
+func TestQueryStringThatStartsWithPrepareIsReplayed(t *testing.T) {
+	const statements = `INSERT INTO events SELECT id, total FROM counters WHERE id = 1; SET LOCAL app.step = 2;
+		SELECT pg_sleep(2); UPDATE counters SET total = total * 2 WHERE id = 1; COMMIT`
+	for _, prefix := range []string{
+		"BEGIN; PREPARE added AS SELECT 3; ",
+		"PREPARE other AS SELECT 2; DEALLOCATE other; PREPARE added AS SELECT 3; BEGIN; ",
+		"PREPARE added AS SELECT 3; DEALLOCATE earlier; PREPARE earlier AS SELECT 5; ",
+		"PREPARE other AS SELECT 2; INSERT INTO events VALUES (2, 0); COMMIT; PREPARE added AS SELECT 3; DELETE FROM events WHERE id = 2; ",
+	} {
+		runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
+			conn, other := p.connect(t), p.connect(t)
+			createSpreadTable(t, p, conn)
+			execute(t, conn, "PREPARE earlier AS SELECT 5")
+			time.AfterFunc(time.Second, func() { execute(t, other, "UPDATE counters SET total = 7 WHERE id = 1") })
+			results, err := conn.PgConn().Exec(t.Context(), prefix+statements).ReadAll()
+			require.NoError(t, err, prefix)
+			assert.Len(t, results, strings.Count(prefix+statements, ";")+1)
+			assert.Equal(t, "7", queryText(t, conn, "SELECT string_agg(token::text, ',') FROM events"))
+			assert.EqualValues(t, 14, queryInteger(t, conn, "SELECT total FROM counters WHERE id = 1"))
+			assert.EqualValues(t, 3, queryInteger(t, conn, "EXECUTE added"))
+			assert.EqualValues(t, 5, queryInteger(t, conn, "EXECUTE earlier"))
+		})
+	}
+}
+
 func TestReplayedPipelineTakesSessionLockOnce(t *testing.T) {
 	for lockID, expectedCount := range map[int]int64{6: 2, 7: 1} { // The session already holds the lock 6.
 		runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
