@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 )
 
 func TestFirstKeyMayComeLate(t *testing.T) {
@@ -25,6 +26,18 @@ func TestRedirectionWastesNoSerialValue(t *testing.T) {
 		for index := range 8 {
 			execute(t, conn, fmt.Sprintf("CREATE TABLE numbered%d (id int PRIMARY KEY, number serial)", index))
 			assert.EqualValues(t, 1, queryInteger(t, conn, fmt.Sprintf("INSERT INTO numbered%d VALUES (%d) RETURNING number", index, 12*index)))
+		}
+	})
+}
+
+func TestInsertsIntoShardedSerialKeySkipNoValue(t *testing.T) {
+	runWithProxy(t, 3, func(t *testing.T, p *testProxy) {
+		const firstID = 1_000_000
+		conn := p.connect(t)
+		createSpreadTable(t, p, conn)
+		execute(t, conn, fmt.Sprintf("CREATE TABLE orders (id bigserial PRIMARY KEY); ALTER SEQUENCE orders_id_seq RESTART %d", firstID))
+		for index := range 40 {
+			require.EqualValues(t, firstID+index, queryInteger(t, conn, "INSERT INTO orders DEFAULT VALUES RETURNING id"))
 		}
 	})
 }
