@@ -1,8 +1,10 @@
 package catalog
 
 import (
+	"fmt"
 	"slices"
 
+	"spate/internal/kv"
 	"spate/internal/kv/row"
 	"spate/internal/sql/types"
 )
@@ -89,6 +91,38 @@ func (c *Catalog) MapOperations(table *Table) map[string]Operations {
 		return operations, nil
 	})
 	return result
+}
+
+// NeedsKeyUpdateRecords reports whether a publication would send only a part of an update of the primary key of table.
+func (c *Catalog) NeedsKeyUpdateRecords(table *Table) bool {
+	for _, operations := range c.MapOperations(table) {
+		if operations.SplitsKeyUpdates() {
+			return true
+		}
+	}
+	return false
+}
+
+type keyUpdateDependenciesKey types.OID
+
+// ListKeyUpdateDependencies returns the objects without data that a change of a publication writes if it makes NeedsKeyUpdateRecords
+// true for table. The caller must not modify the result.
+func (c *Catalog) ListKeyUpdateDependencies(table *Table) []kv.ObjectID {
+	objects, _ := Memoize(c, keyUpdateDependenciesKey(table.OID), func() ([]kv.ObjectID, error) {
+		return []kv.ObjectID{c.GetNameObjectID("", fmt.Sprint("key updates of ", table.OID), false)}, nil
+	})
+	return objects
+}
+
+type equalUpdateDependenciesKey struct{}
+
+// ListEqualUpdateDependencies returns the object without data that each change of a publication with PublishesUpdate annotates. The
+// caller must not modify the result.
+func (c *Catalog) ListEqualUpdateDependencies() []kv.ObjectID {
+	objects, _ := Memoize(c, equalUpdateDependenciesKey{}, func() ([]kv.ObjectID, error) {
+		return []kv.ObjectID{c.GetNameObjectID("", "equal updates", false)}, nil
+	})
+	return objects
 }
 
 // ListPublishedColumns returns the columns that a stream has. See Publication.OmitsGeneratedKeys.

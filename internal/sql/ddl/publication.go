@@ -33,7 +33,24 @@ func (c *change) createPublication(statement *ast.CreatePublicationStmt) error {
 			c.warnOfUnloggedTable(types.QuoteIdentifier(c.schema.GetSchemaName(candidate.Schema)) + "." + types.QuoteIdentifier(candidate.Name))
 		}
 	}
+	if err := c.invalidateOmittedWrites(publication); err != nil {
+		return err
+	}
 	return c.storeObject(publication)
+}
+
+// invalidateOmittedWrites must precede the write of publication. It fails the open transactions that have updated a primary key without
+// the record that publication needs, and restarts the later statements that would omit an update which changes no value.
+func (c *change) invalidateOmittedWrites(publication *catalog.Publication) error {
+	for _, candidate := range catalog.List[*catalog.Table](c.schema) {
+		if publication.Operations.SplitsKeyUpdates() && c.schema.IsPublished(publication, candidate) && !c.schema.NeedsKeyUpdateRecords(candidate) {
+			c.changedNames = append(c.changedNames, c.schema.ListKeyUpdateDependencies(candidate)...)
+		}
+	}
+	if !publication.Operations.Contains(catalog.PublishesUpdate) {
+		return nil
+	}
+	return c.host.GetTransaction().AnnotateCatalog(c.host.GetContext(), c.schema.ListEqualUpdateDependencies()[0], nil)
 }
 
 func (c *change) warnOfUnloggedTable(name string) {
@@ -64,23 +81,28 @@ func (c *change) alterPublication(statement *ast.AlterPublicationStmt) error {
 		return err
 	}
 	return updateObject(c, object.GetHeader().OID, func(publication *catalog.Publication) error {
-		// An open transaction that has updated a key must then fail. See table.Batch.RecordKeyUpdate.
-		defer func() { c.isAdditive = !publication.Operations.SplitsKeyUpdates() }()
-		publication.Members = slices.DeleteFunc(publication.Members, func(member catalog.PublicationMember) bool {
-			return c.schema.GetObject(member.Object) == nil
-		})
-		switch {
-		case len(statement.Pubobjects) == 0:
-			return setPublicationOptions(publication, statement.Options)
-		case publication.HasAllTables:
-			return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, `publication "%s" is defined as FOR ALL TABLES`, publication.Name)
-		case statement.Action == ast.AlterPublicationAction_AP_DropObjects:
-			return c.dropPublicationMembers(publication, statement.Pubobjects)
-		case statement.Action == ast.AlterPublicationAction_AP_SetObjects:
-			publication.Members = nil
+		if err := c.editPublication(publication, statement); err != nil {
+			return err
 		}
-		return c.addPublicationMembers(publication, statement.Pubobjects)
+		return c.invalidateOmittedWrites(publication)
 	})
+}
+
+func (c *change) editPublication(publication *catalog.Publication, statement *ast.AlterPublicationStmt) error {
+	publication.Members = slices.DeleteFunc(publication.Members, func(member catalog.PublicationMember) bool {
+		return c.schema.GetObject(member.Object) == nil
+	})
+	switch {
+	case len(statement.Pubobjects) == 0:
+		return setPublicationOptions(publication, statement.Options)
+	case publication.HasAllTables:
+		return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, `publication "%s" is defined as FOR ALL TABLES`, publication.Name)
+	case statement.Action == ast.AlterPublicationAction_AP_DropObjects:
+		return c.dropPublicationMembers(publication, statement.Pubobjects)
+	case statement.Action == ast.AlterPublicationAction_AP_SetObjects:
+		publication.Members = nil
+	}
+	return c.addPublicationMembers(publication, statement.Pubobjects)
 }
 
 // resolvePublicationMembers returns the distinct tables and schemas of a list of PublicationObjSpec nodes.

@@ -5,10 +5,8 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"spate/internal/base/collect"
 	"spate/internal/kv"
 	"spate/internal/kv/keys"
-	"spate/internal/sql/catalog"
 	"spate/internal/sql/types"
 )
 
@@ -42,36 +40,26 @@ func DecodeKeyUpdateHalf(key []byte) (KeyUpdateHalf, error) {
 	return KeyUpdateHalf{}, fmt.Errorf("invalid record %x of a key update", key)
 }
 
-type publicationObjectsKey struct{}
-
-// RecordKeyUpdate writes to KeyUpdateIndex if a publication needs that for the change of a row from oldValues to newValues. The
-// transaction then depends on the publications, so that it cannot commit without the record after one has come to need it.
+// RecordKeyUpdate writes to KeyUpdateIndex if a publication needs that for the change of a row from oldValues to newValues. Otherwise
+// the transaction depends on the absence of such a publication, so that it cannot commit without the record after one has come to need it.
 func (b *Batch) RecordKeyUpdate(w *Writer, oldValues, newValues []types.Value) error {
 	schema, err := b.host.LoadCatalog()
 	if err != nil {
 		return err
 	}
-	objects, _ := catalog.Memoize(schema, publicationObjectsKey{}, func() ([]kv.ObjectID, error) {
-		return collect.Map(catalog.List[*catalog.Publication](schema), (*catalog.Publication).GetObjectID), nil
-	})
-	if len(objects) == 0 {
+	txn := b.host.GetTransaction()
+	if !schema.NeedsKeyUpdateRecords(w.Table) {
+		txn.UseCatalog(schema.ListKeyUpdateDependencies(w.Table))
 		return nil
 	}
 	rowKeys := [][]byte{AppendPrimaryKey(nil, w.Table, oldValues), AppendPrimaryKey(nil, w.Table, newValues)}
 	if bytes.Equal(rowKeys[0], rowKeys[1]) {
 		return nil
 	}
-	txn := b.host.GetTransaction()
-	txn.UseCatalog(objects)
-	for _, operations := range schema.MapOperations(w.Table) {
-		if operations.SplitsKeyUpdates() {
-			txn.RecordRowWrites(w.Table.GetObjectID(), kv.WritesKeyUpdate)
-			id := newUniqueID()
-			for index, rowKey := range rowKeys {
-				b.addMutation(w, w.indexes[0], kv.Mutation{Key: KeyUpdateHalf{rowKey, append(id, byte(index))}.encode()})
-			}
-			break
-		}
+	txn.RecordRowWrites(w.Table.GetObjectID(), kv.WritesKeyUpdate)
+	id := newUniqueID()
+	for index, rowKey := range rowKeys {
+		b.addMutation(w, w.indexes[0], kv.Mutation{Key: KeyUpdateHalf{rowKey, append(id, byte(index))}.encode()})
 	}
 	return nil
 }

@@ -132,6 +132,7 @@ func (b *Batch) checkPublishedUpdate(w *Writer, oldValues, newValues []types.Val
 			return row.GetMask(assigned[0]), nil
 		}
 	}
+	b.host.GetTransaction().UseCatalog(schema.ListEqualUpdateDependencies()) // schema can be as old as the transaction.
 	return 0, nil
 }
 
