@@ -79,9 +79,11 @@ func TestEstimateCoversLiteralsThatTheGrammarMustRead(t *testing.T) {
 }
 
 func measureParseBytes(t *testing.T, text string) int {
+	_, err := Parse(text) // The first conversion of a tree in a process initializes the protobuf descriptors.
+	require.NoError(t, err)
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	_, err := Parse(text)
+	_, err = Parse(text)
 	runtime.ReadMemStats(&after)
 	require.NoError(t, err)
 	return int(after.TotalAlloc - before.TotalAlloc)
