@@ -164,3 +164,16 @@ func TestKnownBugLockOnAbsentKeyOutlastsLockTimeout(t *testing.T) {
 		holder.requireRows("COMMIT")
 	})
 }
+
+// See journal/bugs/locks/writer-waits-for-rejected-counter-update.md.
+func TestKnownBugGuardOfRejectedCounterUpdateOutlastsLockTimeout(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		writer := s.openSession("SET lock_timeout = 20")
+		holder := s.openSession("BEGIN", "UPDATE counters SET total = total - 1 WHERE id = 1 AND total >= 1")
+		writer.requireRows("BEGIN; SELECT FROM counters WHERE id = 0")
+		start := time.Now()
+		writer.requireSerializationFailure("an internal lock outlasted lock_timeout", "UPDATE counters SET total = 20 WHERE id = 1; COMMIT")
+		require.InDelta(t, 1.5, time.Since(start).Seconds(), 0.2) // in virtual time
+		holder.requireRows("COMMIT")
+	})
+}

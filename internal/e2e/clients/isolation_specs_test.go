@@ -102,7 +102,9 @@ func getSortedLines(h history) []string { return slices.Sorted(strings.Lines(h.S
 // knownDifferences are the permutations that do not pass. docs/internals/testing.md names the causes.
 var knownDifferences = map[string][]int{
 	"insert-conflict-specconflict": {1},             // depends on how often an index expression is evaluated
+	"intra-grant-inplace-db":       {0},             // stores datfrozenxid, whose type is oid, in a column of type xid
 	"multixact-no-forget":          {0},             // shows default_transaction_isolation
+	"temp-schema-cleanup":          {0, 1},          // store an OID; the second also terminates its session, which the replay cannot
 	"vacuum-no-cleanup-lock":       {0, 1, 2, 3, 4}, // show the planner statistics in pg_class
 }
 
