@@ -27,6 +27,10 @@ Skipping every spec with an unsupported setup statement lost `eval-plan-qual`, b
 Dropping only those statements, on both servers, added 85 permutations. A serial replay can wait forever for another
 session's advisory lock, which hung five specs until the replay got a `lock_timeout`.
 
+CI does not run the specs. A later run found that two which had been skipped for 0A000 now ran, and had no serial order. `intra-grant-inplace-db` stores `datfrozenxid`, which has the type `oid` here, in an `xid` column.
+`temp-schema-cleanup` stores an OID, and terminates a session that the replay needs. Their three permutations are omitted with the seven others; no permutation that had been compared was dropped.
+The one of `insert-conflict-specconflict` passed in that run, and stays omitted, because one run does not show that it always does.
+
 ## Found
 
 | Finding | By | Outcome |

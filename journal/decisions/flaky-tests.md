@@ -99,12 +99,13 @@ The cut-off report first misled: it named a line of `compute.Start` that creates
 Two more tests wrote `MaxUnflushedBytes` and `MaxTransactionBytes` in the same way. All three now set their limit through `compute.Config.ConfigureEngine`, before the engine starts, with the same values, workloads and seeds.
 One green run says little about a test that fails once in fifty.
 
-## Two new tests that depended on chance
+## New tests that depended on chance or on earlier tests
 
 | Test | Failures before | After | Cause |
 |---|---|---|---|
 | `sim.TestRepeatedCatalogReadOfCommitBlocksNoOtherDatabase` | 2 of 300 | 0 of 300 | The held read lasted 200 ms and one commit. If that took under 50 ms, some of the 250 ms for a second check remained, the stub called the result unchanged again, and the commit rightly succeeded. The read now always outlasts that timeout. |
 | `sql.TestKnownBugWritersOfWideRowsWaitWithUncountedValues` | Every run after the first in one process | 0 of 30 | It compares the live heap of the process after two collections, with a margin of 8 MB. The second also frees what earlier tests have left in pools. It now runs in a process of its own. |
+| `parser.TestLongCommentsTakeNoMemoryOfTokens` | Every run that was the first of its process | 0 of 3 such runs | It counted 1.7 MB that protobuf allocates once. Parsing `SELECT 1` first did not help, because that converts no tree. The text is now parsed twice. |
 
 `TestMalformedRequestsGetErrors` repeats any 503 once a storage node has suspected a peer. Excusing only a suspicion during the same request would fail by chance, because the election that follows one also gives 503.
 No node had a suspicion in 30 runs at a load average near 100, so nearly every run excuses nothing, and a lasting 503 always fails.
