@@ -34,3 +34,9 @@ func TestKnownBugCitextIgnoresCaseOutsideSearchPath(t *testing.T) {
 	assertKnownDifference(t, "1|t", "0|f", "CREATE EXTENSION citext", "CREATE TABLE words AS SELECT 'a'::citext AS word",
 		"SELECT set_config('search_path', '', false)", "SELECT strpos('A', word), word = 'A' FROM public.words")
 }
+
+// See journal/bugs/dump/dump-omits-schema-of-citext-regtype.md.
+func TestKnownBugRegtypeValueOfCitextLacksSchema(t *testing.T) {
+	assertKnownDifference(t, "citext", "public.citext", "CREATE EXTENSION citext", "CREATE TABLE fields AS SELECT 'citext'::regtype AS kind",
+		"SELECT set_config('search_path', '', false)", "SELECT kind FROM public.fields")
+}

@@ -247,6 +247,14 @@ type resolvingEnvironment struct {
 
 func (resolvingEnvironment) GetTimeZone() *time.Location { return time.UTC }
 
+// FormatBuiltinType implements types.BuiltinTypeNamer. Where every name is qualified, citext has the schema of its extension.
+func (e resolvingEnvironment) FormatBuiltinType(t *types.Type) string {
+	if e.Path == nil && cmp.Or(t.Element, t).Is(types.Citext) {
+		return cmp.Or(e.LookupObjectName(types.RegType, t.OID), t.GetSQLName())
+	}
+	return t.GetSQLName()
+}
+
 // listNamedObjects returns the enums of literal and of its fields, and the objects that they name through a type such as regclass.
 func listNamedObjects(schema *catalog.Catalog, literal catalog.Literal) (objects []catalog.Object) {
 	t, values := cmp.Or(literal.Type.Element, literal.Type), []types.Value{literal.Value}

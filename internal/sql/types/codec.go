@@ -18,12 +18,19 @@ type Environment interface {
 }
 
 // ObjectResolver is optionally implemented by an Environment. It translates values of aliasType, which
-// is RegClass, RegType, RegProc, RegNamespace or RegRole. Numbers never reach it, nor do built-in types other than citext.
+// is RegClass, RegType, RegProc, RegNamespace or RegRole. Numbers and built-in types never reach it.
 type ObjectResolver interface {
 	// LookupObjectID resolves a name that may be quoted and schema-qualified. See SplitQualifiedName.
 	LookupObjectID(aliasType *Type, name string) (OID, error)
 	// LookupObjectName returns the quoted name of oid, or "" if there is no such object.
 	LookupObjectName(aliasType *Type, oid OID) string
+}
+
+// BuiltinTypeNamer is optionally implemented by an Environment that prints a definition. A session must not implement it: stored
+// checks and indexes rely on a regtype value of a built-in type, also of citext, having the same text under every search path.
+type BuiltinTypeNamer interface {
+	// FormatBuiltinType returns the text of the regtype value of t.
+	FormatBuiltinType(t *Type) string
 }
 
 // codec converts the non-NULL values of one family of types to and from the wire formats.

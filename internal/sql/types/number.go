@@ -249,18 +249,16 @@ func (c oidCodec) appendText(t *Type, buffer []byte, value Value, environment En
 		if oid == 0 {
 			return append(buffer, '-')
 		}
-		var builtin *Type
-		if t.Is(RegType) {
-			builtin = LookupOID(oid)
+		if builtin := LookupOID(oid); builtin != nil && t.Is(RegType) {
+			if namer, ok := environment.(BuiltinTypeNamer); ok {
+				return append(buffer, namer.FormatBuiltinType(builtin)...)
+			}
+			return append(buffer, builtin.GetSQLName()...)
 		}
-		// citext belongs to the schema of its extension, which the search path can lack.
-		if resolver, ok := environment.(ObjectResolver); ok && (builtin == nil || builtin.Is(Citext) || builtin.Is(Citext.GetArrayType())) {
+		if resolver, ok := environment.(ObjectResolver); ok {
 			if name := resolver.LookupObjectName(t, oid); name != "" {
 				return append(buffer, name...)
 			}
-		}
-		if builtin != nil {
-			return append(buffer, builtin.GetSQLName()...)
 		}
 	}
 	return c.integerCodec.appendText(t, buffer, value, nil)

@@ -1,11 +1,13 @@
-# A regtype value of citext was dumped without its schema
+# A regtype value of citext is dumped without its schema
 
-Found by an independent tester (a model). A default, check or view with `'citext'::regtype` was printed so under the empty search path of a dump, and PostgreSQL did not restore it. 0.5.0 had it too.
+Found by an independent tester (a model). A default, check or view with `'citext'::regtype` was printed so under the empty search path of a dump, and PostgreSQL did not restore it. The values in a `regtype` column lack the schema too. 0.5.0 has both.
 
-**Cause.** `citext` is implemented as a built-in type, and the output function of `regtype` printed those without asking the catalog. So the values in a `regtype` column lacked the schema too.
+**Cause.** `citext` is implemented as a built-in type, and the output function of `regtype` prints those without asking the catalog.
 
-**Fix.** It asks the catalog for `citext` and its array, as for an enum. Input still accepts the bare name under any search path, so stored definitions and earlier dumps keep working.
+**Failed attempt.** The output function asked the catalog for `citext` and its array, as for an enum. We took stored definitions for safe, because input still accepted the bare name. But they can use the output too, and [changed their meaning](../upgrades/citext-name-depends-on-search-path.md). It was undone.
 
-**Cost.** Outside the search path, `pg_typeof` now gives the qualified name, as in PostgreSQL.
+**Fix, for definitions.** Only the environment that qualifies the constants of a definition adds the schema, through `types.BuiltinTypeNamer`.
 
-**Test.** `ddl/testdata/citext_regtype.sql`, recorded from PostgreSQL.
+**Open.** A value in a row is still dumped as `citext`, which Spate restores and PostgreSQL refuses. A fix must tell the output of a query from a conversion in a stored definition or its routines.
+
+**Test.** `ddl/testdata/citext_regtype.sql`, recorded from PostgreSQL, and `sql.TestKnownBugRegtypeValueOfCitextLacksSchema`.
