@@ -184,7 +184,7 @@ func (r Resolver) formatIndex(index *catalog.Index, isPretty bool) string {
 	text := "CREATE " + includeIf(index.IsDeclaredUnique(), "UNIQUE ") + "INDEX " + types.QuoteIdentifier(index.Name) + " ON " + tableName +
 		" USING " + getMethodName(index.Method) + " (" + strings.Join(elements, ", ") + ")" + formatInclude(index) + includeIf(index.NullsNotDistinct, " NULLS NOT DISTINCT")
 	if len(index.Options) > 0 {
-		text += " WITH (" + strings.Join(collect.Map(index.Options, formatOption), ", ") + ")"
+		text += " WITH (" + strings.Join(collect.Map(listPortableOptions(index.Options), formatOption), ", ") + ")"
 	}
 	if index.Predicate != nil {
 		text += " WHERE " + printer{Resolver: r, table: index.Table, isPretty: isPretty}.formatExpression(index.Predicate, nil)

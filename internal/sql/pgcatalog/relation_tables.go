@@ -17,7 +17,7 @@ func (b *builder) fillClasses() {
 		case *catalog.Table:
 			details = columns{
 				"reltype": object.RowType.OID, "relam": heapOID, "relhasindex": len(object.ListDeclaredIndexes()) > 0, "relchecks": len(object.Checks),
-				"relhastriggers": b.hasTriggers(object), "reloptions": listPortableOptions(object), "relnatts": object.NextColumnID - 1,
+				"relhastriggers": b.hasTriggers(object), "reloptions": listPortableOptions(object.Options, "partition_group", "deduplicate_items"), "relnatts": object.NextColumnID - 1,
 				"relpersistence": chooseValue(object.IsUnlogged, "u", "p"), "relrowsecurity": object.HasRowSecurity, "relforcerowsecurity": object.ForcesRowSecurity, "relreplident": chooseValue(object.HasFullIdentity, "f", "d"),
 			}
 		case *catalog.View:
@@ -25,7 +25,7 @@ func (b *builder) fillClasses() {
 		case *catalog.Composite:
 			details = columns{"reltype": object.RowType.OID, "relfilenode": 0, "relacl": nil}
 		case *catalog.Index:
-			details = columns{"relam": indexMethodOIDs[object.Method], "reloptions": object.Options}
+			details = columns{"relam": indexMethodOIDs[object.Method], "reloptions": listPortableOptions(object.Options)}
 		}
 		if b.Catalog.IsTemporary(r.Schema) {
 			details["relpersistence"] = "t"
@@ -36,11 +36,6 @@ func (b *builder) fillClasses() {
 			"relacl": b.formatGrants(r.Grants, r.getOwner()),
 		}, details)
 	}
-}
-
-// listPortableOptions omits the option that PostgreSQL would refuse in a dump.
-func listPortableOptions(owner *catalog.Table) []string {
-	return slices.DeleteFunc(slices.Clone(owner.Options), func(option string) bool { return strings.HasPrefix(option, "partition_group=") })
 }
 
 // hasTriggers includes foreign keys, because psql looks for those only if relhastriggers is set.
