@@ -52,16 +52,19 @@ func TestKnownBugAddColumnAbortsWriterThatListedColumns(t *testing.T) {
 func TestKnownBugStableFilterOfSystemTableConflictsWithRejectedRow(t *testing.T) {
 	runSQLScenario(t, func(_ *testing.T, s *sqlScenario) {
 		migrator := s.openSession("CREATE SCHEMA other")
-		startWriter := func(index int, filter string) sqlSession {
-			writer := s.openSession("BEGIN", "SELECT tablename FROM pg_tables WHERE "+filter, fmt.Sprintf("INSERT INTO counters VALUES (%d, 0)", 5+index))
+		startWriter := func(index int, query string) sqlSession {
+			writer := s.openSession("BEGIN", query, fmt.Sprintf("INSERT INTO counters VALUES (%d, 0)", 5+index))
 			migrator.requireRows(fmt.Sprintf("CREATE TABLE other.unrelated%d (id int)", index))
 			return writer
 		}
-		startWriter(0, "schemaname = 'public'").requireRows("COMMIT")
+		const listTables = "SELECT tablename FROM pg_tables WHERE "
+		startWriter(0, listTables+"schemaname = 'public'").requireRows("COMMIT")
+		startWriter(10, "SELECT relname FROM pg_class WHERE relnamespace = 'public'::regnamespace").requireRows("COMMIT")
+		startWriter(11, "SELECT relname FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace WHERE nspname = 'public'").requireSQLState("40001", "COMMIT")
 		for index, filter := range []string{
 			"schemaname = ANY (current_schemas(false))", "schemaname IN (SELECT unnest(ARRAY['public']))", `to_jsonb(schemaname) = '"public"'`,
 		} {
-			startWriter(1+index, filter).requireSQLState("40001", "COMMIT")
+			startWriter(1+index, listTables+filter).requireSQLState("40001", "COMMIT")
 		}
 	})
 }

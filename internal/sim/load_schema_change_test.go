@@ -318,6 +318,9 @@ func TestLoadHoldsTablesThatItReachesIndirectly(t *testing.T) {
 		"field of a composite type": createDomain + "CREATE TYPE offer AS (price amount); ALTER TABLE loaded ADD CHECK (ROW(id)::offer IS NOT NULL)",
 		"row type of a table":       createDomain + "CREATE TABLE offers (price amount); ALTER TABLE loaded ADD CHECK (ROW(id)::offers IS NOT NULL)",
 		"row type of a view":        createDomain + "CREATE VIEW offers AS SELECT NULL::amount AS price; ALTER TABLE loaded ADD CHECK (ROW(id)::offers IS NOT NULL)",
+		"generated column":          createDomain + "ALTER TABLE loaded ADD price int GENERATED ALWAYS AS (id::amount) STORED",
+		"index expression":          createDomain + "CREATE INDEX ON loaded ((id::amount))",
+		"index predicate":           createDomain + "CREATE INDEX ON loaded (id) WHERE id::amount > 0",
 		"array of a renamed row type": createDomain + `CREATE TABLE offers (price amount);
 			ALTER TABLE loaded ADD CHECK (ARRAY[ROW(id)]::_offers IS NOT NULL AND 'offers'::regclass IS NOT NULL); ALTER TABLE offers RENAME TO "Bids"`,
 		"trigger condition": createDomain + `CREATE FUNCTION keep_row() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN RETURN NEW; END$$;
@@ -373,6 +376,17 @@ func TestRegclassDefaultMakesLoadHoldNoTable(t *testing.T) {
 			ALTER TABLE loaded ADD source oid DEFAULT 'offers'::regclass CHECK (source <> 'prices'::regclass)`)
 		finishLoad := s.startLoad()
 		migrator.requireRows("ALTER TABLE records ADD note text")
+		require.NoError(t, finishLoad())
+	})
+}
+
+// See journal/bugs/schema-changes/regclass-default-of-load-holds-unrelated-table.md.
+func TestKnownBugColumnNamedLikeRegclassTargetMakesCopyHoldUnusedTable(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		migrator := s.openSession(createLoadTables, "CREATE TABLE records (id int); SET lock_timeout = '1s'",
+			createDomain+"CREATE TABLE offers (price amount); ALTER TABLE loaded ADD offers oid CHECK (offers <> 'offers'::regclass)")
+		finishLoad := s.startLoad()
+		migrator.requireSQLState("55P03", "ALTER TABLE records ADD note text")
 		require.NoError(t, finishLoad())
 	})
 }

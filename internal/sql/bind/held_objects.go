@@ -95,18 +95,13 @@ func appendReferencingTables(version *catalog.Catalog, tables []*catalog.Table) 
 	return append(tables, checked...)
 }
 
-// listSourcesOfRoutines returns the objects and texts that the triggers, defaults, checks and domains of target can use other than through
+// listSourcesOfRoutines returns the objects and texts that the triggers, expressions and domains of target can use other than through
 // dynamic SQL. nestedPath extends path by the schemas that the triggers of those tables can inherit.
 func listSourcesOfRoutines(version *catalog.Catalog, path catalog.SearchPath, target *catalog.Table) (sources []any, nestedPath catalog.SearchPath) {
 	var oids []types.OID
 	addExpression := func(expression *catalog.Expression) {
 		if expression != nil {
 			oids = append(oids, listEvaluatedDependencies(version, expression)...)
-		}
-	}
-	addChecks := func(checks []*catalog.Check) {
-		for _, check := range checks {
-			addExpression(&check.Expression)
 		}
 	}
 	addType := func(t *types.Type) {
@@ -121,10 +116,11 @@ func listSourcesOfRoutines(version *catalog.Catalog, path catalog.SearchPath, ta
 		}
 	}
 	for _, column := range target.Columns {
-		addExpression(column.Default)
 		addType(column.Type)
 	}
-	addChecks(target.Checks)
+	for _, expression := range target.ListExpressions() {
+		addExpression(expression)
+	}
 	isVisited := map[types.OID]bool{}
 	for next := 0; next < len(oids); next++ {
 		object := version.GetObject(oids[next])
@@ -139,7 +135,9 @@ func listSourcesOfRoutines(version *catalog.Catalog, path catalog.SearchPath, ta
 		switch object := object.(type) {
 		case *catalog.Domain:
 			addExpression(object.Default)
-			addChecks(object.Checks)
+			for _, check := range object.Checks {
+				addExpression(&check.Expression)
+			}
 			addType(object.Base.Type)
 		case *catalog.Table, *catalog.View, *catalog.Composite:
 			for _, field := range catalog.GetDefinedType(object).Fields {
