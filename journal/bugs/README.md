@@ -20,6 +20,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A continuous backup exited at its start if an expired object could not be deleted](backup-and-replication/continuous-backup-exits-at-undeletable-file.md)
 - fixed: [The online migration omitted unlogged tables](backup-and-replication/cut-over-omits-unlogged-tables.md)
 - fixed: [The manual's cut-over left a restarted sequence at its start](backup-and-replication/cut-over-skips-restarted-sequence.md)
+- fixed: [A cycle of updates stopped a consumer that lacked the unique index](backup-and-replication/cycle-of-updates-stops-consumer-without-index.md)
 - fixed: [DROP SUBSCRIPTION in a restored dump dropped the slot of its original](backup-and-replication/drop-subscription-destroys-slot-of-other-subscriber.md)
 - fixed: [A dropped slot kept streaming on a MinIO with one drive](backup-and-replication/dropped-slot-keeps-streaming-on-single-drive-minio.md)
 - fixed: [An exchange of keys sent a delete that the publication excluded](backup-and-replication/exchange-sends-unpublished-delete.md)
@@ -35,6 +36,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A lost checkpoint failed the creation of a branch at every earlier instant](backup-and-replication/lost-object-of-present-fails-earlier-branch.md)
 - fixed: [DROP EXPRESSION passed the check of an exchange of names](backup-and-replication/name-swap-after-drop-expression-truncates-other-table.md)
 - fixed: [A new primary key hid an update to a column's default](backup-and-replication/new-key-omits-update-to-default.md)
+- fixed: [A new publication sent half of an open key update](backup-and-replication/new-publication-misses-open-key-update.md)
 - fixed: [The replacement of a published table's primary key was refused](backup-and-replication/primary-key-replacement-is-refused-in-published-table.md)
 - fixed: [pg_publication_tables exhausted a node](backup-and-replication/publication-tables-view-exceeds-node-memory.md)
 - fixed: [A restarted copy deleted the rows of another subscription](backup-and-replication/restarted-copy-deletes-other-subscription.md)
@@ -217,7 +219,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [The dump of a view with ambiguous aliases does not restore](dump/dump-of-views-with-ambiguous-aliases.md)
 - fixed: [The dump of an old implicit enum conversion did not restore](dump/dump-old-enum-concatenation-not-restorable.md)
 - fixed: [citext_pattern_ops was dumped without its schema](dump/dump-omits-schema-of-citext-operator-class.md)
-- fixed: [A regtype value of citext was dumped without its schema](dump/dump-omits-schema-of-citext-regtype.md)
+- **partly fixed**: [A regtype value of citext is dumped without its schema](dump/dump-omits-schema-of-citext-regtype.md)
 - fixed: [pg_dump failed with citext and a function in FROM](dump/dump-panics-with-citext-and-from-function.md)
 - fixed: [A dump truncated an interval constant to the fields of a column](dump/dump-truncates-interval-constant.md)
 - fixed: [A dump with ON CONFLICT in a standard body did not restore](dump/dump-upsert-body-not-restorable.md)
@@ -228,6 +230,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [Three accepted schemas were not restored from their dumps](dump/dumps-of-test-schemas-are-not-restored.md)
 - fixed: [A foreign key between different array types did not restore](dump/foreign-key-between-array-types-breaks-dump.md)
 - fixed: [A foreign key to an unlogged table did not restore](dump/foreign-key-to-unlogged-table-breaks-dump.md)
+- **partly fixed**: [Spate and PostgreSQL accept different spellings of a storage parameter](dump/index-option-spelling-breaks-dump.md)
 - fixed: [A dump lacked the storage parameters of an index](dump/index-options-missing-from-dump.md)
 - fixed: [PostgreSQL restored a call as a cast to a type of the same name](dump/later-type-turns-dumped-call-into-cast.md)
 - fixed: [PostgreSQL refused a printed BETWEEN on citext, and a printed grouped view](dump/printed-between-and-grouped-view-are-refused.md)
@@ -372,6 +375,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [An unused output of a FOR UPDATE subquery raised 22012](locks/unused-locked-output-is-evaluated.md)
 - fixed: [A locking subquery in the assignments of an upsert or MERGE returned a changed row](locks/upsert-locking-subquery-returns-changed-row.md)
 - fixed: [A waiting DELETE deadlocks with the update of a FOR KEY SHARE holder](locks/waiting-delete-deadlocks-key-share-holder.md)
+- **open**: [A writer waits beyond its lock_timeout for a counter update that matched nothing](locks/writer-waits-for-rejected-counter-update.md)
 
 ## log-and-files
 
@@ -747,12 +751,14 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [Renaming an enum label left an index stale](schema-changes/enum-rename-leaves-text-index-stale.md)
 - fixed: [Renaming an enum label skipped the literals of composite types](schema-changes/enum-rename-skips-composite-literal.md)
 - fixed: [Renaming a function of ROWS FROM made a view read another column](schema-changes/function-rename-rebinds-rows-from-column.md)
+- fixed: [A load did not hold a table that it reached through a generated column or an index](schema-changes/generated-column-of-load-is-not-held.md)
 - fixed: [A hash index is reported as a B-tree](schema-changes/hash-index-reported-as-btree.md)
 - fixed: [One type change made the catalog undecodable](schema-changes/identity-column-of-domain-type-corrupts-catalog.md)
 - fixed: [An implicit regclass literal resolved in public](schema-changes/implicit-regclass-literal-not-bound.md)
 - fixed: [The definition of an index omitted COLLATE](schema-changes/index-definition-omits-collation.md)
 - fixed: [An invalid storage parameter was stored](schema-changes/invalid-autovacuum-option-accepted.md)
 - fixed: [The alias list of a view's join prevented DROP COLUMN](schema-changes/join-alias-list-blocks-drop-column.md)
+- **open**: [A writer conflicts with a row of a system table that its join rejects](schema-changes/join-of-system-tables-conflicts.md)
 - fixed: [The whole row of a join gained a column](schema-changes/join-row-in-view-gains-added-column.md)
 - fixed: [A later overload took over a call in a view](schema-changes/later-overload-takes-over-view-call.md)
 - fixed: [A writer stored a list of columns that lacked a concurrently added one](schema-changes/list-of-columns-lacks-added-column.md)
@@ -762,7 +768,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A definition with `(a IN (1, 7)) IN (true)` failed with 0A000](schema-changes/nested-in-cannot-be-stored.md)
 - fixed: [A view lost the clauses of a subquery with the alias original_columns](schema-changes/projection-alias-drops-clauses.md)
 - fixed: [A publication had no description, and attndims was always 1](schema-changes/publication-comment-and-array-dimensions-are-wrong-in-catalog.md)
-- fixed: [A regclass default made a load hold a table that it never used](schema-changes/regclass-default-of-load-holds-unrelated-table.md)
+- **partly fixed**: [A regclass default made a load hold a table that it never used](schema-changes/regclass-default-of-load-holds-unrelated-table.md)
 - fixed: [A rename changed the meaning of a view](schema-changes/rename-changes-view-meaning.md)
 - fixed: [After RENAME COLUMN, a routine deleted every row](schema-changes/rename-column-binds-parameter-deletes-all-rows.md)
 - fixed: [RENAME COLUMN broke a view that selected the column as (s).title](schema-changes/rename-column-breaks-view-with-field-selection.md)
@@ -812,6 +818,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A setval that was rolled back still blocked nextval](sequences/rolled-back-setval-blocks-nextval.md)
 - fixed: [A sequence repeated values after a transaction had lost the catalog lock](sequences/sequence-repeats-values-after-lost-catalog-lock.md)
 - fixed: [A function's ledger rows got IDs from before their locks](sequences/sequence-surplus-outlasts-lock.md)
+- fixed: [Uncontended inserts skipped 40% of a serial key's values](sequences/serial-inserts-skip-values.md)
 - **partly fixed**: [Server-side retries leave gaps in a gapless sequence](sequences/server-retry-leaves-gaps-in-gapless-sequence.md)
 - **partly fixed**: [setval waits for an open setval in another database](sequences/setval-waits-for-other-database.md)
 - fixed: [Values repeated after a forward setval](sequences/uncommitted-setval-repeats-values.md)
@@ -864,6 +871,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [The remaining rows of a cursor counted toward the next statement's timeout](sessions/open-cursor-times-out-next-statement.md)
 - fixed: [A statement prepared after set_config used the earlier time zone](sessions/pipelined-parse-keeps-earlier-time-zone.md)
 - fixed: [An exhausted portal reported `SELECT 0`, and a failed fetch lost its notices](sessions/portal-loses-tag-and-notices.md)
+- fixed: [A PREPARE before the first query of a transaction turned off the server's retry](sessions/prepare-in-block-disables-retry.md)
 - fixed: [A prepared statement resolves its enum literal again after RENAME VALUE](sessions/prepared-enum-literal-follows-label.md)
 - fixed: [A prepared statement lost the domain of a parameter after a type change](sessions/prepared-interval-parameter-loses-unit-after-alter.md)
 - fixed: [Errors appeared at other positions than in PostgreSQL](sessions/protocol-differences.md)
@@ -986,6 +994,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A row that an index converts to a stricter domain could not be deleted](types/index-on-domain-blocks-delete.md)
 - **partly fixed**: [Conversions of intervals and arrays to text counted as immutable](types/interval-text-index-returns-deleted-row.md)
 - fixed: [is_nullable ignored the NOT NULL of a domain](types/is-nullable-ignores-domain.md)
+- fixed: [lag and lead dropped the domain of an array's elements](types/lead-drops-domain-of-array.md)
 - fixed: [A literal took the domain of another operand without its checks](types/literal-operand-skips-domain-check.md)
 - fixed: [Nested rows with a NULL field were not equal](types/nested-row-equality-gives-null.md)
 - fixed: [A NULL row from a set-returning SQL function became a row of NULLs](types/null-composite-in-set-has-fields.md)
@@ -995,7 +1004,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - **open**: [The argument of a routine loses its collation](types/routine-argument-loses-collation.md)
 - fixed: [Routines ignored the precision of a domain](types/routine-ignores-domain-precision.md)
 - fixed: [A routine rejected the NULL of an outer join under a NOT NULL domain](types/routine-rechecks-null-of-domain.md)
-- **open**: [The second use of a parameter skips a volatile domain check](types/second-use-of-parameter-skips-volatile-domain-check.md)
+- fixed: [The second use of a parameter skipped a volatile domain check](types/second-use-of-parameter-skips-volatile-domain-check.md)
 - fixed: [After DROP DOMAIN, a query through an index returned a deleted row](types/stale-domain-index-read-after-drop-domain.md)
 - fixed: [An IN list chose its type by slots, not by column references](types/stored-in-list-of-columns.md)
 - **partly fixed**: [A stored value failed the NOT VALID check of its own domain](types/stored-value-fails-unvalidated-domain-check.md)
@@ -1015,6 +1024,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [init --adopt accepted a running cluster of bd62fbc](upgrades/adopt-accepts-running-old-cluster.md)
 - fixed: [check-schema listed nothing in the queries of routines](upgrades/check-schema-skips-routine-bodies.md)
 - fixed: [`check-schema` accepts routines and checks that Spate refuses](upgrades/check-schema-skips-utility-statements.md)
+- fixed: [Stored definitions that print the name of citext depended on the search path](upgrades/citext-name-depends-on-search-path.md)
 - fixed: [`spate dev --adopt` cannot adopt a copy into a new directory](upgrades/dev-adopt-fails-in-new-directory.md)
 - fixed: [spate dev never finished an upgrade that took over 2 minutes](upgrades/dev-start-timeout-aborts-upgrade.md)
 - fixed: [The documented upgrade on Kubernetes never switched](upgrades/kubernetes-manifest-omits-generation-file.md)
