@@ -40,7 +40,7 @@ var (
 //
 //   - ErrFull, while a request whose last attempt got HTTP 507 or a quota error is being retried.
 //   - ErrUnavailable, while a request that began at least 2 s ago is being retried, and none of its operation has had a response for 2 s.
-//     Throttled uploads of files under a single prefix do not suffice.
+//     Throttled uploads under a single prefix do not suffice, except those of the cluster state and of probes.
 //   - ErrUnsupportedStore, if objects have an expiry date or CheckAtomicity has failed. Requests still work then.
 //
 // If the caller of such a request gives up, its error remains for 6 s, unless a request of that operation gets a response after its last attempt.
@@ -133,8 +133,14 @@ func (f *failingRequest) isRefusedAsFull() bool {
 func areThrottledUploadsOfOnePrefix(requests []*failingRequest) bool {
 	prefix, _, _ := strings.Cut(requests[0].name, "/")
 	return !slices.ContainsFunc(requests, func(request *failingRequest) bool {
-		return request.op != OpPut || !isThrottled(request.lastErr) || !strings.HasPrefix(request.name, prefix+"/"+string(layout.File))
+		return request.op != OpPut || !isThrottled(request.lastErr) || !strings.HasPrefix(request.name, prefix+"/") ||
+			isControlName(request.name) || hasSpareName(request.name)
 	})
+}
+
+// hasSpareName reports whether name is that of an object of CreateWithSpare, whose attempts alternate between two prefixes.
+func hasSpareName(name string) bool {
+	return strings.Contains(name, "/"+string(layout.Segment)+"/") || strings.Contains(name, "/"+string(layout.Body)+"/")
 }
 
 func (f *failingRequest) isReportable() bool {

@@ -143,7 +143,7 @@ func getClass(ctx context.Context, op Operation, name string) priority.Class {
 	switch {
 	case op == OpDelete:
 		class = priority.Background
-	case name == "" || strings.HasPrefix(name, "cluster/") || strings.HasPrefix(name, ProbePrefix):
+	case isControlName(name):
 		class = priority.Control
 	case len(directory) == 2 && !strings.HasPrefix(rest, string(layout.File)): // Any other layout.Kind.
 		class = priority.Log
@@ -151,6 +151,10 @@ func getClass(ctx context.Context, op Operation, name string) priority.Class {
 		class = priority.Background
 	}
 	return priority.GetClass(ctx, class)
+}
+
+func isControlName(name string) bool {
+	return name == "" || strings.HasPrefix(name, "cluster/") || strings.HasPrefix(name, ProbePrefix)
 }
 
 func (r *Reliable) countBytes(ctx context.Context, op Operation, name string, byteCount int) {

@@ -120,10 +120,14 @@ func TestOneFailingRequestAmongOthersIsNoOutage(t *testing.T) {
 }
 
 func TestThrottledUploadsOfOnePrefixAreNoOutage(t *testing.T) {
-	for otherName, expected := range map[string]error{"0a/file/second": nil, "0b/file/second": ErrUnavailable, "0a/log/1": ErrUnavailable} {
+	for names, expected := range map[string]error{
+		"0a/file/first 0a/file/second": nil, "0a/file/first 0b/file/second": ErrUnavailable, "0a/file/first 0a/log/1": ErrUnavailable,
+		"0a/checkpoint/1/2 0a/file/1/2 0a/ring/1/2": nil, "_history/1": nil, "_replication/1": nil,
+		"0a/ring/1/2 _spare/0a/ring/1/2": ErrUnavailable, "_spare/0a/body/1/2": ErrUnavailable, "cluster/root": ErrUnavailable, "probe/health": ErrUnavailable,
+	} {
 		synctest.Test(t, func(t *testing.T) {
 			r := NewReliable(nil)
-			for _, name := range []string{"0a/file/first", otherName} {
+			for name := range strings.FieldsSeq(names) {
 				go func() {
 					_, _ = r.runPut(t.Context(), name, nil, func(context.Context) (string, error) {
 						return "", &ResponseError{StatusCode: http.StatusServiceUnavailable, Code: "SlowDown"}
@@ -131,7 +135,7 @@ func TestThrottledUploadsOfOnePrefixAreNoOutage(t *testing.T) {
 				}()
 			}
 			time.Sleep(2 * unavailableAge)
-			require.ErrorIs(t, r.CheckHealth(), expected, otherName)
+			require.ErrorIs(t, r.CheckHealth(), expected, names)
 		})
 	}
 }
