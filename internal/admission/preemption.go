@@ -119,12 +119,15 @@ func (t *Task) waitForQuantum(ctx context.Context) {
 		go s.resumePreempted()
 	}
 	s.mu.Unlock()
-	wait := delay.StartSpan(ctx)
+	wait, preemptedAt := delay.StartSpan(ctx), time.Now()
 	select {
 	case <-entry.resume:
 	case <-ctx.Done():
 	}
-	wait.End(delay.Admission)
+	// A resumption takes a fraction of a quantum on an idle node too, so only a task that waits longer than it runs is delayed by others.
+	if t.preemptedTime += time.Since(preemptedAt); t.preemptedTime > t.totalTime {
+		wait.End(delay.Admission)
+	}
 	if isBacklog {
 		s.removeBacklog(t)
 	}

@@ -104,6 +104,7 @@ func (t *Task) Submit(ticket Ticket) (required Scope) {
 	t.ticket = ticket
 	t.quantumTime = 0
 	t.totalTime = 0
+	t.preemptedTime = 0
 	t.unreportedTime = 0
 	if ticket.Key < NodeKey {
 		t.rangeKey = ticket.Key

@@ -87,6 +87,8 @@ type Task struct {
 	// Only the goroutine that runs the job uses this group.
 	lastYieldCheck         time.Duration
 	quantumTime, totalTime time.Duration
+	// preemptedTime is the sum of the waits for a quantum.
+	preemptedTime time.Duration
 	// unreportedTime is the next addition to LongWork.RunTime.
 	unreportedTime time.Duration
 }
