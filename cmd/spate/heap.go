@@ -25,7 +25,8 @@ const (
 )
 
 func configureHeap(memoryLimit int64) {
-	heapLimit := (memoryLimit - executableBytes) * heapLimitPercent / 100
+	runtimeLimit := memoryLimit - executableBytes
+	heapLimit := runtimeLimit * heapLimitPercent / 100
 	blocks := mapHeap(min(heapLimit, maxHugePageBytes), (memoryLimit-fixedMemoryBytes)*hugePagePercent/100)
 	if memoryLimit >= minCollapseMemoryBytes {
 		go collapseExecutable()
@@ -33,7 +34,7 @@ func configureHeap(memoryLimit int64) {
 	}
 	debug.SetMemoryLimit(heapLimit)
 	types.SetMemoryLimit(memoryLimit)
-	types.LimitHeapSize(heapLimit * maxLivePercent / 100)
+	types.LimitHeapSize(heapLimit*maxLivePercent/100, runtimeLimit)
 	if !hasGCPercentVariable() {
 		debug.SetGCPercent(compute.MaxGCPercent)
 	}

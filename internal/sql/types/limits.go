@@ -14,8 +14,9 @@ const (
 	valueDivisor = 16
 	// heapPercent of the process's memory is the live heap beyond which no large value is built.
 	heapPercent = 75
-	// The process is at its memory limit once less than 1/processMarginDivisor of that is free.
-	processMarginDivisor = 64
+	// The process is at its memory limit once less than 1/processMarginDivisor of Go's part of it is free.
+	// minProcessMargin covers the growth until a refused transaction is freed, and pages of the executable beyond their estimate.
+	processMarginDivisor, minProcessMargin = 64, 12 << 20
 	// LargeValueSize is the size from which a value is checked against the live heap.
 	LargeValueSize = 4 << 20
 	// maxValueDepth bounds the recursion of every function that visits the fields of a record.
@@ -28,18 +29,20 @@ const (
 // process has no limit.
 var maxValueSize, maxHeapSize = 64 << 20, int64(0)
 
-// maxProcessSize is the limit of MeasureHeapExcess on the memory of the process.
+// maxProcessSize is the limit of MeasureHeapExcess on the memory that Go has mapped and not released.
 var maxProcessSize int64
 
 // SetMemoryLimit lowers the limits on values to fit a process of byteCount bytes. Call it before any other
 // function of the package.
 func SetMemoryLimit(byteCount int64) {
 	maxValueSize, maxHeapSize = min(maxValueSize, int(byteCount/valueDivisor)), byteCount*heapPercent/100
-	maxProcessSize = byteCount - byteCount/processMarginDivisor
 }
 
-// LimitHeapSize lowers the live heap beyond which no large value is built to byteCount. Call it directly after SetMemoryLimit.
-func LimitHeapSize(byteCount int64) { maxHeapSize = min(maxHeapSize, byteCount) }
+// LimitHeapSize lowers the live heap beyond which no large value is built to liveBytes. runtimeBytes is the part of the
+// process's memory limit that Go may use. Call it directly after SetMemoryLimit.
+func LimitHeapSize(liveBytes, runtimeBytes int64) {
+	maxHeapSize, maxProcessSize = min(maxHeapSize, liveBytes), runtimeBytes-max(runtimeBytes/processMarginDivisor, minProcessMargin)
+}
 
 // GetMaxHeapSize returns the limit of CheckHeap, or 0 if there is none.
 func GetMaxHeapSize() int64 { return maxHeapSize }
@@ -109,14 +112,14 @@ func HasFreeMemory() bool { return maxHeapSize == 0 || GetLiveHeapSize() <= maxH
 // HasMemoryForRequest reports whether the live heap is far enough below the limit of CheckHeap for another request.
 func HasMemoryForRequest() bool { return maxHeapSize == 0 || GetLiveHeapSize() <= maxHeapSize*8/9 }
 
-// MeasureHeapExcess returns the part of the live heap that is above the limit of CheckHeap, or 0 while the process is below its memory limit.
+// MeasureHeapExcess returns the part of Go's memory that is above maxProcessSize, or 0 while a collection can free enough of it.
 func MeasureHeapExcess() int64 {
-	samples := [...]metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}
-	metrics.Read(samples[:])
-	if maxHeapSize == 0 || int64(samples[0].Value.Uint64()-samples[1].Value.Uint64()) <= maxProcessSize {
+	if HasMemoryForRequest() {
 		return 0
 	}
-	return max(0, GetLiveHeapSize()-maxHeapSize)
+	samples := [...]metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}
+	metrics.Read(samples[:])
+	return max(0, int64(samples[0].Value.Uint64()-samples[1].Value.Uint64())-maxProcessSize)
 }
 
 // GetLiveHeapSize returns the bytes that the last garbage collection found reachable.

@@ -55,8 +55,8 @@ func TestPaddingNeedsFreeMemory(t *testing.T) {
 func TestHeapHasExcessOnlyAtMemoryLimitOfProcess(t *testing.T) {
 	runtime.GC()
 	lowerMemoryLimit(t, 1<<40)
-	LimitHeapSize(1)
+	LimitHeapSize(1, 1<<40)
 	assert.Zero(t, MeasureHeapExcess())
-	SetMemoryLimit(1 << 10)
-	assert.Positive(t, MeasureHeapExcess())
+	LimitHeapSize(1, 1<<10)
+	assert.Positive(t, MeasureHeapExcess(), "the executable takes the rest of the limit")
 }

@@ -35,7 +35,7 @@ type Config struct {
 	Seed uint64
 	// MaxTransactionBytes bounds the memory of one transaction on this node.
 	MaxTransactionBytes int64
-	// MeasureHeapExcess, which may be nil, returns by how much the live heap exceeded its limit at the last collection, or 0 while the process has memory.
+	// MeasureHeapExcess, which may be nil, returns by how much the memory of the process exceeds its limit, or 0.
 	MeasureHeapExcess func() int64
 	// MaxUnflushedBytes bounds committed data that is not in files yet. Writes wait above it.
 	MaxUnflushedBytes int64

@@ -35,14 +35,15 @@ func TestOpenTransactionsShareMemory(t *testing.T) {
 	assert.Equal(t, wire.Result_OK, writeRows(beginTestTxn(e), 80).Status)
 }
 
+func addLocks(p *participant, lockCount int) *kv.LimitError {
+	p.referenceLockCount += lockCount
+	p.memoryBytes += int64(lockCount) * LockOverheadBytes
+	return p.checkMemory()
+}
+
 func TestRetryWithManyReferenceLocksIsRefusedOnFullHeap(t *testing.T) {
 	e, excessBytes := newTestEngine(t), int64(0)
 	e.MeasureHeapExcess = func() int64 { return excessBytes }
-	addLocks := func(p *participant, lockCount int) *kv.LimitError {
-		p.referenceLockCount += lockCount
-		p.memoryBytes += int64(lockCount) * LockOverheadBytes
-		return p.checkMemory()
-	}
 	first, second, last, small := &participant{engine: e}, &participant{engine: e}, &participant{engine: e}, &participant{engine: e}
 	require.Nil(t, addLocks(first, 1000))
 	require.Nil(t, addLocks(second, 1000))
@@ -59,4 +60,16 @@ func TestRetryWithManyReferenceLocksIsRefusedOnFullHeap(t *testing.T) {
 	assert.ErrorContains(t, addLocks(second, 200), "without free memory")
 	excessBytes = 3
 	assert.Nil(t, addLocks(last, 200), "the measurement can include the locks of the refused ones")
+}
+
+func TestKnownBugManyRetriesGrowAboveMemoryLimit(t *testing.T) {
+	e, excessBytes := newTestEngine(t), int64(0)
+	e.MeasureHeapExcess = func() int64 { return excessBytes }
+	retries := []*participant{{engine: e}, {engine: e}, {engine: e}}
+	for _, retry := range retries {
+		require.Nil(t, addLocks(retry, 1000))
+	}
+	excessBytes = 1
+	require.NotNil(t, addLocks(retries[0], 200))
+	assert.Nil(t, addLocks(retries[1], 200), "the bug is fixed if only the last retry grows above the limit")
 }

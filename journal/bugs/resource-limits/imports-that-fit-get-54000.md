@@ -12,6 +12,7 @@ Both imports of 175,000 commit (3 of 3). Three of 200,000 peak at 250 to 253 MiB
 
 **Rejected.** Refusing no second transaction until a collection has freed the first. The others grow by about 10 MiB in each collection, which is more than the margin.
 
-**Cost.** The peak rose from 248 MiB. Of three or more imports that together reach the limit, more can be refused than necessary.
+**Cost.** The peak of three imports of 200,000 rose by about 40 MiB, from 247 to 286 MiB of resident memory, which is above the limit.
+The other figures here omit the pages of the executable, with which neither pair of imports fits; [a later fix](retried-imports-exceed-memory-limit-again.md) counts them. Of three or more imports that together reach the limit, more can be refused than necessary.
 
 **Test.** `participant.TestRetryWithManyReferenceLocksIsRefusedOnFullHeap`, `types.TestHeapHasExcessOnlyAtMemoryLimitOfProcess`.
