@@ -390,3 +390,23 @@ func TestKnownBugColumnNamedLikeRegclassTargetMakesCopyHoldUnusedTable(t *testin
 		require.NoError(t, finishLoad())
 	})
 }
+
+// See journal/bugs/schema-changes/routine-parameter-name-makes-copy-hold-table.md.
+func TestKnownBugVariableNamedLikeTableMakesCopyHoldUnusedTable(t *testing.T) {
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		migrator := s.openSession(`CREATE TABLE tags (id int); SET lock_timeout = '1s';
+			CREATE FUNCTION join_tags(tags text[]) RETURNS text IMMUTABLE LANGUAGE sql AS $$SELECT array_to_string(tags, ' ')$$;
+			CREATE FUNCTION join_items(text[]) RETURNS text IMMUTABLE LANGUAGE plpgsql AS $$DECLARE tags text := array_to_string($1, ' '); BEGIN RETURN tags; END$$`)
+		for _, definition := range []string{
+			"CREATE INDEX ON loaded (join_tags(labels))",
+			"CREATE INDEX ON loaded (join_items(labels))",
+			"ALTER TABLE loaded ADD search_text text GENERATED ALWAYS AS (join_tags(labels)) STORED",
+			"ALTER TABLE loaded ADD CHECK (join_tags(labels) <> '')",
+		} {
+			migrator.requireRows("DROP TABLE IF EXISTS loaded; CREATE TABLE loaded (id int, labels text[]); " + definition)
+			finishLoad := s.startLoad()
+			migrator.requireSQLState("55P03", "ALTER TABLE tags ADD note text")
+			require.NoError(t, finishLoad(), definition)
+		}
+	})
+}

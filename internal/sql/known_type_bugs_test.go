@@ -40,3 +40,10 @@ func TestKnownBugRegtypeValueOfCitextLacksSchema(t *testing.T) {
 	assertKnownDifference(t, "citext", "public.citext", "CREATE EXTENSION citext", "CREATE TABLE fields AS SELECT 'citext'::regtype AS kind",
 		"SELECT set_config('search_path', '', false)", "SELECT kind FROM public.fields")
 }
+
+// See journal/bugs/dump/dump-omits-schema-of-citext-regtype.md.
+func TestKnownBugRegtypeValueOfCitextLacksSchemaUnderDefaultPath(t *testing.T) {
+	assertKnownDifference(t, "citext|'citext'::regtype", "extensions.citext|'extensions.citext'::regtype",
+		"CREATE SCHEMA extensions", "CREATE EXTENSION citext SCHEMA extensions", "CREATE TABLE fields (kind regtype DEFAULT 'extensions.citext')",
+		"SELECT pg_typeof('a'::extensions.citext), pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 'fields'::regclass")
+}

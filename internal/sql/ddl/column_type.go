@@ -214,7 +214,7 @@ func (e *editor) retypeExpression(old catalog.Definition, owner *catalog.Table, 
 	if err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(qualifyTree(e.schema, root, bindings), e.castLiterals(root, bindings)); err != nil {
+	if err := cmp.Or(qualifyTree(e.schema, root, bindings, nil), e.castLiterals(root, bindings)); err != nil {
 		return nil, err
 	}
 	for _, call := range listNodes[*ast.FuncCall](root) {

@@ -26,6 +26,8 @@ type nameWriter struct {
 	target *catalog.Catalog
 	// path is catalog.StoredSearchPath, or nil to qualify every name.
 	path catalog.SearchPath
+	// citextPath lists the schemas in which a regtype constant of citext stays unqualified although path is nil.
+	citextPath catalog.SearchPath
 	// replacedNames lists the former names of functions, types and rows, from which a select list derives column names.
 	replacedNames []string
 }
@@ -216,7 +218,7 @@ func (w *nameWriter) rewriteTypes() {
 
 // rewriteLiterals rewrites the constants that name an object or an enum label.
 func (w *nameWriter) rewriteLiterals() {
-	environment := resolvingEnvironment{Resolver: pgcatalog.Resolver{Catalog: w.target, Path: w.path}}
+	environment := resolvingEnvironment{Resolver: pgcatalog.Resolver{Catalog: w.target, Path: w.path}, citextPath: w.citextPath}
 	for syntax, literal := range w.bindings.Literals {
 		if len(listNamedObjects(w.target, literal)) > 0 || literal.Type.Is(types.RegClass) {
 			current := w.target.GetType(literal.Type.GetDeclaredOID())
@@ -243,14 +245,19 @@ func retypeRecords(t *types.Type, value types.Value) types.Value {
 type resolvingEnvironment struct {
 	types.Environment
 	pgcatalog.Resolver
+	// citextPath is nameWriter.citextPath.
+	citextPath catalog.SearchPath
 }
 
 func (resolvingEnvironment) GetTimeZone() *time.Location { return time.UTC }
 
-// FormatBuiltinType implements types.BuiltinTypeNamer. Where every name is qualified, citext has the schema of its extension.
+// FormatBuiltinType implements types.BuiltinTypeNamer. Where every name is qualified, citext has the schema of its extension,
+// unless citextPath reaches it.
 func (e resolvingEnvironment) FormatBuiltinType(t *types.Type) string {
 	if e.Path == nil && cmp.Or(t.Element, t).Is(types.Citext) {
-		return cmp.Or(e.LookupObjectName(types.RegType, t.OID), t.GetSQLName())
+		resolver := e.Resolver
+		resolver.Path = e.citextPath
+		return cmp.Or(resolver.LookupObjectName(types.RegType, t.OID), t.GetSQLName())
 	}
 	return t.GetSQLName()
 }

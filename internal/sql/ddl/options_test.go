@@ -21,6 +21,7 @@ func TestOptionsArePrintedInSpellingsThatPostgresAccepts(t *testing.T) {
 		{"fillfactor = '1_0'", "fillfactor='10'"},
 		{"fillfactor = 7_0.0", "fillfactor='70'"},
 		{"fillfactor = '0x1p6'", "fillfactor='64'"},
+		{"fillfactor = '+.7e2'", "fillfactor='70'"},
 		{"fillfactor = 1e2", "fillfactor='1e2'"},
 		{"deduplicate_items = ' off '", "deduplicate_items=off"},
 	} {

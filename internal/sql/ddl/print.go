@@ -15,9 +15,10 @@ import (
 )
 
 // PrintDefinition returns the text of definition for a dump. If a restore of that text would fail or mean something else, err says why.
-func PrintDefinition(host Host, schema *catalog.Catalog, definition catalog.Definition) (text string, err error) {
+// A regtype constant of citext stays unqualified if citextPath reaches it.
+func PrintDefinition(host Host, schema *catalog.Catalog, definition catalog.Definition, citextPath catalog.SearchPath) (text string, err error) {
 	expanded := ReplaceAliasedSelections(host, schema, ExpandRowStars(host, schema, definition))
-	root, bindings, err := qualifyDefinition(host, schema, expanded)
+	root, bindings, err := qualifyDefinition(host, schema, expanded, citextPath)
 	if err == nil {
 		text, err = definition.DeparseTree(root)
 	}
@@ -122,12 +123,12 @@ func (c *change) checkPrintable(before *catalog.Catalog) error {
 		if definition.Expression == nil || old.Expression != nil && old.Text == definition.Text {
 			continue
 		}
-		_, err := PrintDefinition(c.host, c.schema, definition)
+		_, err := PrintDefinition(c.host, c.schema, definition, nil)
 		if err == nil {
 			continue
 		}
 		if old.Expression != nil {
-			if _, err := PrintDefinition(c.host, before, old); err != nil {
+			if _, err := PrintDefinition(c.host, before, old, nil); err != nil {
 				continue
 			}
 		}

@@ -14,20 +14,20 @@ import (
 
 // QualifyNames returns the text of definition in a form that means the same with any search path, also in PostgreSQL.
 func QualifyNames(host Host, schema *catalog.Catalog, definition catalog.Definition) (string, error) {
-	root, _, err := qualifyDefinition(host, schema, definition)
+	root, _, err := qualifyDefinition(host, schema, definition, nil)
 	if err != nil {
 		return "", err
 	}
 	return definition.DeparseTree(root)
 }
 
-// qualifyDefinition returns the syntax tree of the result of QualifyNames.
-func qualifyDefinition(host Host, schema *catalog.Catalog, definition catalog.Definition) (*ast.Node, *catalog.Bindings, error) {
+// qualifyDefinition returns the syntax tree of the result of QualifyNames. See nameWriter for citextPath.
+func qualifyDefinition(host Host, schema *catalog.Catalog, definition catalog.Definition, citextPath catalog.SearchPath) (*ast.Node, *catalog.Bindings, error) {
 	root, bindings, err := bindWithExplicitJoins(host, schema, definition)
 	if err != nil {
 		return nil, nil, err
 	}
-	if err := qualifyTree(schema, root, bindings); err != nil {
+	if err := qualifyTree(schema, root, bindings, citextPath); err != nil {
 		return nil, nil, err
 	}
 	for _, query := range listNodes[*ast.SelectStmt](root) {
@@ -50,9 +50,9 @@ func qualifyDefinition(host Host, schema *catalog.Catalog, definition catalog.De
 	return root, bindings, nil
 }
 
-// qualifyTree rewrites root to identify the user-defined objects and overloads that bindings reports.
-func qualifyTree(schema *catalog.Catalog, root *ast.Node, bindings *catalog.Bindings) error {
-	return cmp.Or(castArguments(schema, bindings), (&nameWriter{root: root, bindings: bindings, target: schema}).rewriteNames())
+// qualifyTree rewrites root to identify the user-defined objects and overloads that bindings reports. See nameWriter for citextPath.
+func qualifyTree(schema *catalog.Catalog, root *ast.Node, bindings *catalog.Bindings, citextPath catalog.SearchPath) error {
+	return cmp.Or(castArguments(schema, bindings), (&nameWriter{root: root, bindings: bindings, target: schema, citextPath: citextPath}).rewriteNames())
 }
 
 // citextQualifier keeps comparisons of citext case-insensitive where the extension's schema is not in the search path, as during a

@@ -83,7 +83,7 @@ func (c *change) reviewTable(owner *catalog.Table) {
 			continue
 		}
 		definition := catalog.Definition{Expression: column.Generated, Table: owner, Type: column.Type}
-		if _, err := PrintDefinition(c.host, c.schema, definition); err != nil {
+		if _, err := PrintDefinition(c.host, c.schema, definition, nil); err != nil {
 			c.refuseGeneratedColumn(owner, column)
 		}
 	}

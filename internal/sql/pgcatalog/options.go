@@ -10,8 +10,9 @@ import (
 	"spate/internal/sql/types"
 )
 
-// decimalPattern matches numbers that PostgreSQL and strconv.ParseFloat read alike. PostgreSQL takes a leading zero for octal.
-var decimalPattern = regexp.MustCompile(`^[+-]?(0|[1-9]\d*)?(\.\d{0,99})?([eE][+-]?\d{1,2})?$`)
+// decimalPattern matches numbers that PostgreSQL and strconv.ParseFloat read alike. PostgreSQL takes a leading zero for octal, and
+// refuses an integer parameter whose sign has no digit after it.
+var decimalPattern = regexp.MustCompile(`^([+-]?(0|[1-9]\d*))?(\.\d{0,99})?([eE][+-]?\d{1,2})?$`)
 
 // indexCleanupValues lists the values of vacuum_index_cleanup, which PostgreSQL does not abbreviate.
 var indexCleanupValues = strings.Fields("auto true false yes no on off 1 0")

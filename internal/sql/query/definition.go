@@ -138,7 +138,7 @@ func (r *Runtime) QualifyNames(version *catalog.Catalog, definition catalog.Defi
 		ddl.ReplaceAliasedSelections(r, version, ddl.ExpandRowStars(r, version, definition)).Text == definition.Text {
 		return definition.Text
 	}
-	text, err := ddl.PrintDefinition(r, version, definition)
+	text, err := ddl.PrintDefinition(r, version, definition, r.GetSearchPath())
 	if err == nil {
 		err = ddl.CheckCurrentRules(r, version, definition, text)
 	}

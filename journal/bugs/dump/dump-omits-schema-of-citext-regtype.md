@@ -9,5 +9,6 @@ Found by an independent tester (a model). A default, check or view with `'citext
 **Fix, for definitions.** Only the environment that qualifies the constants of a definition adds the schema, through `types.BuiltinTypeNamer`.
 
 **Open.** A value in a row is still dumped as `citext`, which Spate restores and PostgreSQL refuses. A fix must tell the output of a query from a conversion in a stored definition or its routines.
+`pg_typeof` lacks the schema for the same reason. So does `pg_get_expr` under a search path that begins with `public`, where it returns the stored text.
 
-**Test.** `ddl/testdata/citext_regtype.sql`, recorded from PostgreSQL, and `sql.TestKnownBugRegtypeValueOfCitextLacksSchema`.
+**Test.** `ddl/testdata/citext_regtype.sql`, recorded from PostgreSQL, `sql.TestKnownBugRegtypeValueOfCitextLacksSchema` and `sql.TestKnownBugRegtypeValueOfCitextLacksSchemaUnderDefaultPath`.

@@ -6,6 +6,6 @@ Found by an independent tester (a model). A generated column, index expression o
 
 **Fix.** It uses `Table.ListExpressions`.
 
-**Cost.** The change waits for such a load.
+**Cost.** The change waits for such a load, and [needlessly](routine-parameter-name-makes-copy-hold-table.md) if a variable of such a routine has the name of the table.
 
 **Test.** `sim.TestLoadHoldsTablesThatItReachesIndirectly`.

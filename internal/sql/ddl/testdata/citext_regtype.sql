@@ -12,6 +12,9 @@ ALTER SCHEMA extensions RENAME TO modules
     ALTER SCHEMA
 INSERT INTO fields VALUES (2) RETURNING kind = 'modules.citext'::regtype
     t
+DO $$BEGIN INSERT INTO fields VALUES (3, 'modules.citext[]'); EXCEPTION WHEN OTHERS THEN RAISE USING ERRCODE = SQLSTATE, MESSAGE = SQLERRM, DETAIL = 'omitted'; END$$
+    error 23514
+    new row for relation "fields" violates check constraint "fields_kind_check" / omitted
 SELECT count(*) FROM fields WHERE kind <> 'modules.citext[]'::regtype
     2
 SELECT count(*) FROM caseless
@@ -28,5 +31,12 @@ SELECT set_config('search_path', 'public, modules', false)
     public, modules
 SELECT kind FROM fields WHERE id = 1
     citext
+INSERT INTO fields VALUES (3, 'modules.citext[]')
+    error 23514
+    new row for relation "fields" violates check constraint "fields_kind_check" / Failing row contains (3, citext[]).
+SELECT set_config('search_path', 'modules, public', false)
+    modules, public
+SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 'fields'::regclass
+    'citext'::regtype
 SELECT set_config('search_path', 'public', false)
     public
