@@ -42,7 +42,7 @@ func TestKnownBugRegtypeValueOfCitextLacksSchema(t *testing.T) {
 }
 
 // See journal/bugs/dump/dump-omits-schema-of-citext-regtype.md.
-func TestKnownBugRegtypeValueOfCitextLacksSchemaUnderDefaultPath(t *testing.T) {
+func TestKnownBugCitextNameUnderDefaultPathLacksSchema(t *testing.T) {
 	assertKnownDifference(t, "citext|'citext'::regtype", "extensions.citext|'extensions.citext'::regtype",
 		"CREATE SCHEMA extensions", "CREATE EXTENSION citext SCHEMA extensions", "CREATE TABLE fields (kind regtype DEFAULT 'extensions.citext')",
 		"SELECT pg_typeof('a'::extensions.citext), pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 'fields'::regclass")
