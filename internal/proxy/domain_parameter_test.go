@@ -195,13 +195,16 @@ func TestVolatileDomainOfParameterIsCheckedWithoutEvaluation(t *testing.T) {
 	})
 }
 
-// The check accepts each value once. The outcomes are those of PostgreSQL 18.
+// createFreshDomain creates a domain whose check accepts each value once.
+const createFreshDomain = `CREATE TABLE used (code int PRIMARY KEY);
+	CREATE FUNCTION use_code(int) RETURNS bool LANGUAGE plpgsql AS 'BEGIN INSERT INTO used VALUES ($1) ON CONFLICT DO NOTHING; RETURN FOUND; END';
+	CREATE DOMAIN fresh AS int CHECK (use_code(VALUE)); CREATE TABLE tickets (code fresh)`
+
+// The outcomes are those of PostgreSQL 18.
 func TestCheckOfParameterReplacesNoCheckOfAnotherValue(t *testing.T) {
 	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
 		conn := p.connect(t)
-		execute(t, conn, `CREATE TABLE used (code int PRIMARY KEY);
-			CREATE FUNCTION use_code(int) RETURNS bool LANGUAGE plpgsql AS 'BEGIN INSERT INTO used VALUES ($1) ON CONFLICT DO NOTHING; RETURN FOUND; END';
-			CREATE DOMAIN fresh AS int CHECK (use_code(VALUE)); CREATE TABLE tickets (code fresh);
+		execute(t, conn, createFreshDomain+`;
 			CREATE FUNCTION convert_code(int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN $1::fresh; END'`)
 		run := func(statement string, values ...[]byte) error {
 			return conn.PgConn().ExecParams(t.Context(), statement, values, nil, nil, nil).Read().Err
@@ -212,5 +215,76 @@ func TestCheckOfParameterReplacesNoCheckOfAnotherValue(t *testing.T) {
 		require.NoError(t, run("INSERT INTO tickets VALUES (3), ($2), ($1)", []byte("1"), []byte("2")))
 		require.NoError(t, run("SELECT $1::fresh FROM tickets WHERE code = 0", []byte("4")))
 		assert.Equal(t, "1,2,3,4", queryText(t, conn, "SELECT string_agg(code::text, ',' ORDER BY code) FROM used"))
+	})
+}
+
+// The outcomes are those of PostgreSQL 18.
+func TestOperandFieldAndExecuteArgumentAreCheckedOnce(t *testing.T) {
+	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
+		conn := p.connect(t)
+		execute(t, conn, createFreshDomain+`; CREATE TYPE item AS (code fresh, quantity int);
+			CREATE TABLE carts (id int, codes fresh[]); INSERT INTO carts VALUES (1, NULL), (2, NULL), (3, NULL)`)
+		for _, test := range []struct{ statement, value string }{
+			{"SELECT ($1::item).code", "(1,1)"},
+			{"SELECT code FROM unnest($1::item[])", `{"(2,1)"}`},
+			{"UPDATE carts SET codes = array_append(codes, $1) WHERE id = 1", "3"},
+			{"UPDATE carts SET codes = codes || $1 WHERE id = 2", "{4}"},
+			{"UPDATE carts SET codes = coalesce($1, codes) WHERE id = 3", "{7}"},
+		} {
+			run := func() error {
+				return conn.PgConn().ExecParams(t.Context(), test.statement, [][]byte{[]byte(test.value)}, nil, nil, nil).Read().Err
+			}
+			assert.NoError(t, run(), test.statement)
+			requireCode(t, "23514", run())
+		}
+		execute(t, conn, "PREPARE scalar AS SELECT $1::fresh FROM tickets; PREPARE composite AS SELECT ($1::item).code")
+		for _, statement := range []string{"EXECUTE scalar (5::fresh)", "EXECUTE composite ('(6,1)')"} {
+			assert.NoError(t, conn.PgConn().Exec(t.Context(), statement).Close(), statement)
+			requireCode(t, "23514", conn.PgConn().Exec(t.Context(), statement).Close())
+		}
+	})
+}
+
+// PostgreSQL gives 23514. See journal/bugs/types/check-of-parameter-replaces-check-of-equal-value.md.
+func TestKnownBugParameterCheckReplacesCheckOfEqualValue(t *testing.T) {
+	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
+		conn := p.connect(t)
+		execute(t, conn, createFreshDomain)
+		const statement = "INSERT INTO tickets SELECT $1::fresh WHERE false UNION ALL SELECT 21"
+		require.NoError(t, conn.PgConn().ExecParams(t.Context(), statement, [][]byte{[]byte("21")}, nil, nil, nil).Read().Err)
+		assert.EqualValues(t, 21, queryInteger(t, conn, "SELECT code FROM tickets"))
+	})
+}
+
+// PostgreSQL accepts each statement. See journal/bugs/types/check-of-parameter-replaces-check-of-equal-value.md.
+func TestKnownBugParameterCheckIsRepeated(t *testing.T) {
+	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
+		conn := p.connect(t)
+		execute(t, conn, createFreshDomain)
+		for _, statement := range []string{"INSERT INTO tickets VALUES ($1::fresh)", "INSERT INTO tickets VALUES ($1), ($1)", "SELECT $1::fresh FROM generate_series(1, 2)"} {
+			requireCode(t, "23514", conn.PgConn().ExecParams(t.Context(), statement, [][]byte{[]byte("1")}, nil, nil, nil).Read().Err)
+		}
+	})
+}
+
+// PostgreSQL counts the row. See journal/bugs/types/check-of-parameter-replaces-check-of-equal-value.md.
+func TestKnownBugStatementMissesWriteOfParameterCheck(t *testing.T) {
+	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
+		conn := p.connect(t)
+		execute(t, conn, createFreshDomain)
+		result := conn.PgConn().ExecParams(t.Context(), "SELECT $1::fresh, (SELECT count(*) FROM used)", [][]byte{[]byte("1")}, nil, nil, nil).Read()
+		require.NoError(t, result.Err)
+		assert.Equal(t, "0", string(result.Rows[0][1]))
+	})
+}
+
+// PostgreSQL gives 23514. See journal/bugs/types/check-of-parameter-replaces-check-of-equal-value.md.
+func TestKnownBugUnionParameterSkipsElementDomain(t *testing.T) {
+	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
+		conn := p.connect(t)
+		execute(t, conn, createPositiveDomain+"; CREATE DOMAIN price_list AS positive[]; CREATE TABLE shows (prices price_list)")
+		result := conn.PgConn().ExecParams(t.Context(), "SELECT prices FROM shows UNION ALL SELECT $1", [][]byte{[]byte("{-1}")}, nil, nil, nil).Read()
+		require.NoError(t, result.Err)
+		assert.Equal(t, "{-1}", string(result.Rows[0][0]))
 	})
 }

@@ -54,12 +54,11 @@ func (c *compiler) addParameterChecks(p *Program, declaredTypes []*types.Type) {
 			continue
 		}
 		c.CallsVolatileRoutine = c.CallsVolatileRoutine || c.Namespace.Catalog.TypeHasVolatileAccess(t)
-		if checkedTypes[index] = t; t.HasDomain() {
-			volatileIndexes = append(volatileIndexes, index)
-		}
+		checkedTypes[index], volatileIndexes = t, append(volatileIndexes, index)
 	}
 	if volatileIndexes != nil {
 		p.run = func(f *exec.Frame) error {
+			f.AwaitedStatistics = nil // A restart would repeat the checks.
 			r := getRuntime(f)
 			r.checkedParameters = map[domainValue]int{}
 			for _, index := range volatileIndexes {
