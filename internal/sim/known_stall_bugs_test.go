@@ -144,33 +144,10 @@ func TestKnownBugZoneLossDelaysRequestsUntilNodesStart(t *testing.T) {
 		time.Sleep(time.Until(start.Add(7 * time.Second)))
 		summary := c.summarizeRequests(start.Add(5*time.Second), time.Now(), nil)
 		require.Less(t, summary.goodCount, summary.count*9/10)
+		require.Zero(t, summary.errorCount)
 		require.Less(t, c.summarizeRequests(start.Add(-2*time.Second), start.Add(-time.Second), nil).maxLatency, goodLatency, "before the fault")
 		require.EqualValues(t, 1, c.getView().Counters.Seals)
 	})
-}
-
-// Nodes that start at once serve the same load promptly.
-func TestKnownBugBacklogOutlastsScaleOut(t *testing.T) {
-	const nodeCount, peakRate = 2, 220
-	for name, isStartSlow := range map[string]bool{"immediate start": false, "slow start": true} {
-		t.Run(name, func(t *testing.T) {
-			load := zoneLoad{requestRate: 50, connectionCount: 60, twoRowPercent: 100, poolTimeout: generatorPoolTimeout, retryTimeout: 20 * time.Second}
-			runZonedCluster(t, Options{NodeCount: nodeCount, RequestCost: expensiveRequestCost}, load, func(t *testing.T, c *zonedCluster) {
-				if isStartSlow {
-					c.delayNodeStarts()
-				}
-				c.requestRate.Store(peakRate)
-				WaitUntil(t, "the cluster has doubled", func() bool { return len(c.ListNodes()) == 2*nodeCount })
-				time.Sleep(3 * time.Second)
-				summary := c.summarizeRequests(time.Now().Add(-time.Second), time.Now(), nil)
-				if isStartSlow {
-					require.Less(t, summary.goodCount, summary.count/10)
-				} else {
-					require.Greater(t, summary.goodCount, summary.count*8/10)
-				}
-			})
-		})
-	}
 }
 
 func TestKnownBugSaturationBehindSmallPoolEndsGoodput(t *testing.T) {

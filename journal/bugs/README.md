@@ -426,6 +426,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [One failing request was reported as an outage of storage](object-storage/one-failing-request-reported-as-outage.md)
 - fixed: [One full disk of a large store got healthy nodes sealed](object-storage/one-full-storage-disk-seals-healthy-nodes.md)
 - fixed: [One throttled upload made an idle cluster refuse every transaction](object-storage/one-refused-upload-stops-all-transactions.md)
+- fixed: [One throttled checkpoint made an idle cluster refuse every transaction](object-storage/one-throttled-checkpoint-stops-all-transactions.md)
 - fixed: [Objects under `probe/` were never collected](object-storage/probe-objects-never-collected.md)
 - fixed: [Logs stayed stalled after an outage that lost requests](object-storage/return-from-outage-waits-for-attempt-timeout.md)
 - fixed: [A slot that found no budget for a hedge stalled its log for a second](object-storage/slot-without-hedge-budget-waits-for-timeout.md)
@@ -481,6 +482,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [`spate init` redirected a running cluster](operations/init-redirects-running-cluster.md)
 - fixed: [`spate init` redirected a running cluster to other servers](operations/init-with-other-endpoint-redirects-cluster.md)
 - fixed: [A node's own endpoints could mix a store and its copy](operations/node-endpoints-mix-store-and-copy.md)
+- fixed: [One long statement on an idle node made `spate health` report an overload](operations/one-report-on-idle-node-degrades-health.md)
 - fixed: [A partition that moves after DROP TABLE keeps its old size](operations/partition-size-stale-after-drop-and-move.md)
 - fixed: [`spate partitions list` printed the control characters of a table's name](operations/partitions-list-prints-control-characters.md)
 - fixed: [The wait for a paused node was charged to its successors](operations/paused-node-time-charged-to-successors.md)
@@ -690,6 +692,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A recursive function with nested subqueries ended every node](resource-limits/recursive-function-overflows-node-stack.md)
 - fixed: [A transaction kept every version of a table that it changed](resource-limits/repeated-table-changes-exceed-node-memory.md)
 - fixed: [The limit on a result row applied only after the whole row was in memory](resource-limits/result-row-limit-checked-after-encoding.md)
+- **partly fixed**: [Retried imports took a node above its memory limit again](resource-limits/retried-imports-exceed-memory-limit-again.md)
 - fixed: [Retried imports with a foreign key exceed the memory of a node](resource-limits/retried-imports-exceed-node-memory.md)
 - **partly fixed**: [A transaction that deletes wide rows and inserts them again exceeds its memory](resource-limits/rewrite-of-own-rows-exceeds-memory.md)
 - fixed: [A scan of an index on a routine with an exception handler gave 54000](resource-limits/safe-cast-index-exceeds-statement-memory.md)
@@ -811,6 +814,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A default and `RETURNING` of `MERGE` read the `currval` of the last source row](sequences/merge-default-and-returning-read-last-value-of-source.md)
 - fixed: [MERGE was up to 18 times slower if its source called nextval](sequences/merge-with-nextval-source-is-slow.md)
 - fixed: [A planned move left gaps in a small sequence](sequences/move-leaves-gaps-in-gapless-sequence.md)
+- **partly fixed**: [A sale that called nextval first lost up to half of its throughput](sequences/nextval-first-halves-hot-row-throughput.md)
 - fixed: [nextval repeated a value after a failover](sequences/nextval-repeats-value-after-owner-failure.md)
 - fixed: [An open transaction used the counter from before setval](sequences/open-transaction-uses-counter-from-before-setval.md)
 - fixed: [A retry stored a key from lastval of the failed attempt](sequences/retry-keeps-currval-of-failed-attempt.md)
@@ -818,7 +822,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A setval that was rolled back still blocked nextval](sequences/rolled-back-setval-blocks-nextval.md)
 - fixed: [A sequence repeated values after a transaction had lost the catalog lock](sequences/sequence-repeats-values-after-lost-catalog-lock.md)
 - fixed: [A function's ledger rows got IDs from before their locks](sequences/sequence-surplus-outlasts-lock.md)
-- fixed: [Uncontended inserts skipped 40% of a serial key's values](sequences/serial-inserts-skip-values.md)
+- **open**: [Uncontended inserts skip 40% of a serial key's values](sequences/serial-inserts-skip-values.md)
 - **partly fixed**: [Server-side retries leave gaps in a gapless sequence](sequences/server-retry-leaves-gaps-in-gapless-sequence.md)
 - **partly fixed**: [setval waits for an open setval in another database](sequences/setval-waits-for-other-database.md)
 - fixed: [Values repeated after a forward setval](sequences/uncommitted-setval-repeats-values.md)

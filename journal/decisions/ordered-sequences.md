@@ -111,4 +111,4 @@ The slot that follows a call seemed free, since nobody waits for it. Started at 
 
 - One call for all sequences of a request. A request with three makes three in series.
 - Handing the reservation over in a planned move, which would leave no gap.
-- A redirect after a value has been taken. It would [skip that value](../bugs/sequences/serial-inserts-skip-values.md), so those inserts commit from whichever node received them.
+- A redirect after a value below 65,536. It would leave a gap among a table's first IDs, so those inserts commit from whichever node received them. Above that, it [skips the value](../bugs/sequences/serial-inserts-skip-values.md).

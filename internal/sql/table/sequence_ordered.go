@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"spate/internal/kv"
+	"spate/internal/kv/keys"
 	"spate/internal/kv/tuning"
 	"spate/internal/sql/catalog"
 	"spate/internal/sql/types"
@@ -91,7 +92,9 @@ func (s *Sequences) advanceOrdered(host Host, sequence *catalog.Sequence, caller
 		}
 	}
 	taken.last = taken.values.takeValues(1, sequence.Increment).first
-	transaction.DisableRedirect() // it would discard the value
+	if taken.takenCount == 0 && (max(taken.last, -taken.last) < keys.FirstSpreadInteger || isNearEnd(sequence, taken.last)) {
+		transaction.DisableRedirect() // it would discard the value, and a gap among the first IDs looks like a lost row
+	}
 	taken.takenCount++
 	return taken.last, nil
 }

@@ -12,4 +12,8 @@ A developer (a model) reproduced the form of [three observations](../../decision
 The runs on real machines kept no evidence that would prove the same cause. The simulation has no cold caches, which those after a zone's loss had.
 
 **Open.** The server cannot reorder a client's queue; [early refusal](../../decisions/early-refusal.md) has the attempts to keep it short. No further one was made.
-`sim.TestKnownBugBacklogOutlastsScaleOut`, `sim.TestKnownBugSaturationBehindSmallPoolEndsGoodput`, `sim.TestKnownBugZoneLossDelaysRequestsUntilNodesStart`.
+`sim.TestKnownBugSaturationBehindSmallPoolEndsGoodput` and `sim.TestKnownBugZoneLossDelaysRequestsUntilNodesStart` show the backlog.
+
+**A test that was removed.** A third required that under a tenth of the requests be on time 3 s after a slow scale-out, as in the table's first row. An independent tester (a model) saw it fail for 2 of 105 seeds.
+In about 3% of the runs, two nodes served most of that load before the others had started; why was not traced. At 250 requests/s instead of 220 it still failed 1 of 160 runs, and a variant with one node failed most.
+So no test shows that the backlog outlasts the scale-out.
