@@ -235,7 +235,9 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [PostgreSQL restored a call as a cast to a type of the same name](dump/later-type-turns-dumped-call-into-cast.md)
 - fixed: [PostgreSQL refused a printed BETWEEN on citext, and a printed grouped view](dump/printed-between-and-grouped-view-are-refused.md)
 - fixed: [A dump added an identity twice](dump/serial-changed-to-identity-breaks-dump.md)
+- fixed: [A storage parameter with a sign directly before the decimal point broke the dump](dump/signed-fraction-option-breaks-dump.md)
 - **partly fixed**: [Views that PostgreSQL accepts got 42P21](dump/valid-collations-refused-in-view.md)
+- fixed: [A regtype constant of citext was qualified although the search path had its schema](dump/visible-citext-constant-is-qualified.md)
 
 ## locks
 
@@ -782,6 +784,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A rename is refused while a deferred check is pending](schema-changes/rename-refused-for-pending-deferred-check.md)
 - fixed: [A replaced function made a stored DELETE remove all rows](schema-changes/replaced-function-output-name-deletes-all-rows.md)
 - fixed: [CREATE OR REPLACE VIEW accepted another type of the same name, or another collation](schema-changes/replaced-view-changes-column-type-or-collation.md)
+- **open**: [A load holds a table that has the name of a variable of its routine](schema-changes/routine-parameter-name-makes-copy-hold-table.md)
 - fixed: [A routine wrote an added column into another table](schema-changes/row-star-in-routine-writes-added-column.md)
 - fixed: [A row variable had NULL in a column that was added later](schema-changes/row-variable-has-null-in-added-column.md)
 - fixed: [A row variable kept its layout after ALTER TABLE](schema-changes/row-variable-keeps-layout-after-alter.md)
@@ -969,17 +972,20 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 ## types
 
 - fixed: [A quoted argument ignored the interval fields of its domain](types/argument-ignores-interval-fields-of-domain.md)
+- fixed: [Appending a parameter to an array of a volatile domain checked it twice](types/array-append-checks-parameter-twice.md)
 - fixed: [ARRAY[...] of a domain over an array built two dimensions](types/array-of-array-domain-becomes-two-dimensional.md)
 - fixed: [A domain name could not be called as a cast](types/cast-call-to-domain-fails.md)
 - fixed: [An untyped value that took a domain lacked its modifier](types/cast-to-domain-truncates-parameter.md)
 - fixed: [An abbreviation whose offset has changed gave a time that was an hour off](types/changing-abbreviation-gives-other-time.md)
 - fixed: [A cast from char to citext kept the padding](types/char-to-citext-keeps-padding.md)
+- **open**: [The check of a parameter replaces that of an equal value](types/check-of-parameter-replaces-check-of-equal-value.md)
 - fixed: [asyncpg refused every citext column](types/citext-has-builtin-oid.md)
 - **open**: [citext ignores case outside the search path](types/citext-ignores-case-outside-search-path.md)
 - **partly fixed**: [ON CONFLICT missed a partial index on citext outside the search path](types/citext-partial-index-is-no-arbiter-outside-search-path.md)
 - fixed: [The second strpos($1, word) of a statement matched case](types/citext-reused-parameter-matches-case.md)
 - fixed: [strpos and replace matched case if only a later argument was citext](types/citext-second-argument-matches-case.md)
 - fixed: [COLLATE "default" was ignored on a column of a domain](types/collate-default-ignored-on-domain-column.md)
+- fixed: [A composite parameter ran the volatile check of a field's domain twice](types/composite-parameter-domain-check-runs-twice.md)
 - fixed: [CREATE TABLE AS stored a parameter that violates its domain](types/create-table-as-stores-invalid-domain-value.md)
 - fixed: [A cast to a domain was not immutable](types/domain-cast-not-immutable.md)
 - fixed: [A volatile domain check ran twice](types/domain-check-of-parameter-runs-twice.md)
@@ -1008,8 +1014,9 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - **open**: [The argument of a routine loses its collation](types/routine-argument-loses-collation.md)
 - fixed: [Routines ignored the precision of a domain](types/routine-ignores-domain-precision.md)
 - fixed: [A routine rejected the NULL of an outer join under a NOT NULL domain](types/routine-rechecks-null-of-domain.md)
-- fixed: [The second use of a parameter skipped a volatile domain check](types/second-use-of-parameter-skips-volatile-domain-check.md)
+- **partly fixed**: [The second use of a parameter skipped a volatile domain check](types/second-use-of-parameter-skips-volatile-domain-check.md)
 - fixed: [After DROP DOMAIN, a query through an index returned a deleted row](types/stale-domain-index-read-after-drop-domain.md)
+- fixed: [The restart of a query with statistics repeated the volatile check of a parameter](types/statistics-restart-repeats-parameter-check.md)
 - fixed: [An IN list chose its type by slots, not by column references](types/stored-in-list-of-columns.md)
 - **partly fixed**: [A stored value failed the NOT VALID check of its own domain](types/stored-value-fails-unvalidated-domain-check.md)
 - fixed: [A timestamp with a stray T was accepted](types/stray-time-separator-accepted.md)
