@@ -35,6 +35,7 @@ func TestValuesOfRoutinesNeedFreeMemory(t *testing.T) {
 		c.mustRun(t, "SELECT hold_values(2)")
 		result := c.run("SELECT hold_values(100)")
 		requireCode(t, sqlerr.ProgramLimitExceeded, result, body)
-		assert.Contains(t, result.err.Message, "free memory")
+		assert.Equal(t, "statement exceeds the free memory of the node", result.err.Message)
+		assert.Regexp(t, `^The node uses \d+ of \d+ bytes of its heap`, result.err.Detail)
 	}
 }

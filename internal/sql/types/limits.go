@@ -100,10 +100,13 @@ func CheckHeap(size int64) error {
 		return nil
 	}
 	runtime.GC() // The last collection may have counted the values of a statement that has since ended.
-	if GetLiveHeapSize()+size <= maxHeapSize {
+	liveSize := GetLiveHeapSize()
+	if liveSize+size <= maxHeapSize {
 		return nil
 	}
-	return sqlerr.New(sqlerr.ProgramLimitExceeded, "value of %d bytes exceeds the free memory of the node", size)
+	// For a periodic check, size is a margin and not that of a value.
+	return sqlerr.New(sqlerr.ProgramLimitExceeded, "statement exceeds the free memory of the node").
+		WithDetail("The node uses %d of %d bytes of its heap, and the statement continues only while %d are free.", liveSize, maxHeapSize, size)
 }
 
 // HasFreeMemory reports whether the live heap is far enough below the limit of the process for another large statement.

@@ -33,13 +33,16 @@ func decodeRequest(payload []byte, node uint64) (*decodedRequest, error) {
 		return nil, wire.ErrInvalidOperation
 	}
 	decoded.precedingBuffer = slices.Grow(decoded.precedingBuffer, len(op.Preceding))[:len(op.Preceding)]
-	decoded.Operation, decoded.preceding = op, decoded.precedingBuffer
+	decoded.Operation, decoded.preceding, decoded.payloadBytes = op, decoded.precedingBuffer, len(payload)
 	for index, buffered := range op.Preceding {
 		if !wire.IsAccess(buffered.Kind) || !wire.IsValidOperation(buffered, node) || buffered.MayTakeOver {
 			return nil, wire.ErrInvalidOperation
 		}
-		decoded.preceding[index].Operation = buffered
+		decoded.preceding[index].Operation, decoded.preceding[index].payloadBytes = buffered, len(payload)
 		decoded.preceding[index].Decode()
+	}
+	for _, change := range op.CatalogChanges { // The catalog keeps each object until its own next change.
+		change.Data = slices.Clone(change.Data)
 	}
 	decoded.Decode()
 	return decoded, nil

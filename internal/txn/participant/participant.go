@@ -37,6 +37,8 @@ type request struct {
 	preempts bool
 	// followsPreparedDeletion is set once an insert has met a prepared change of its key's existence.
 	followsPreparedDeletion bool
+	// payloadBytes is the size of the allocation that holds Writes.
+	payloadBytes int
 	// commitRecord is the memory for the record of a COMMIT.
 	commitRecord *nodestate.Record
 	// preceding holds the buffered operations that have yet to run before this one.

@@ -1,6 +1,9 @@
 package participant
 
 import (
+	"bytes"
+	"slices"
+
 	"spate/internal/engine/lsm"
 	"spate/internal/engine/nodestate"
 	"spate/internal/kv/keys"
@@ -9,18 +12,22 @@ import (
 	"spate/internal/txn/wire"
 )
 
+// maxAliasedPayloadBytes is the size up to which the writes of a small transaction share the memory of their request.
+const maxAliasedPayloadBytes = 4 << 10
+
 // mustWaitForFlush reports whether the first write of p would add to unflushed data that exceeds its limit.
 func (p *participant) mustWaitForFlush() bool {
 	return p.engine.isFlushOverdue.Load() && len(p.undo) == 0 && p.spill == nil
 }
 
-// applyWrites consumes op.Writes, which it retains.
+// applyWrites consumes op.Writes, which it may retain.
 func (p *participant) applyWrites(op *request, result *wire.Result) blocker {
 	if len(op.Writes) == 0 { // It only announces its position.
 		return blocker{isSpill: !p.prepareSpill(op.Position)}
 	} else if p.mustWaitForFlush() {
 		return blocker{isStall: true}
 	}
+	op.payloadBytes = max(op.payloadBytes, len(op.Writes)) // A local operation has no other payload.
 	var write nodestate.Write
 	for len(op.Writes) > 0 {
 		if !p.prepareSpill(op.Position) {
@@ -102,15 +109,31 @@ func (p *participant) writeKey(op *request, write *nodestate.Write, result *wire
 		result.Status = wire.Result_KEY_EXISTS
 		return blocker{}
 	}
-	lock := p.grantRetainedLock(entry, write.Key, lockRequest)
+	key := write.Key
+	if entry == nil {
+		key = p.detachFromPayload(op, key)
+	}
+	lock := p.grantRetainedLock(entry, key, lockRequest)
 	if next := p.findBlockingReader(entry, write.Key, &pending); !next.isZero() {
 		return next
+	}
+	if len(write.Value) < op.payloadBytes-op.payloadBytes/8 { // A longer one accounts for the payload, and a copy would double the peak.
+		pending.Value = p.detachFromPayload(op, write.Value)
 	}
 	p.pushWrite(lock, pending)
 	if entry == nil {
 		p.memoryBytes += int64(len(write.Key))
 	}
 	return blocker{}
+}
+
+// detachFromPayload returns data, a part of op.Writes, or a copy. memoryBytes counts only data, which would keep the whole payload
+// reachable after a rollback or a spill of the rest. Without a copy, that is at most about 120 payloads of maxAliasedPayloadBytes.
+func (p *participant) detachFromPayload(op *request, data []byte) []byte {
+	if op.payloadBytes <= maxAliasedPayloadBytes && p.memoryBytes < memoryUnitBytes {
+		return data
+	}
+	return slices.Clip(bytes.Clone(data))
 }
 
 // hasReader reports whether a range lock conflicts with write to key, which has no entry.
