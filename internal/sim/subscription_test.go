@@ -407,3 +407,28 @@ func TestPublicationAndSubscriptionNameTheUnloggedTablesThatTheyOmit(t *testing.
 		}
 	})
 }
+
+// relayTruncation truncates items at the origin, whose subscriber publishes operations of items, and returns the row count of that one's consumer.
+func relayTruncation(t *testing.T, operations string) (rowCount string) {
+	runWithMirror(t, Options{NodeCount: 1}, func(f *mirrorFixture) {
+		f.source.mustRunScript("CREATE DATABASE archive")
+		f.mustRun("CREATE PUBLICATION relayed FOR TABLE items, loads WITH (publish = '" + operations + "')")
+		f.mustRun(createSubscription)
+		f.requireEqualTables("items")
+		archive := &mirrorFixture{T: f.T, cluster: f.cluster, source: f.source, database: "archive"}
+		archive.mustRun("CREATE TABLE items (id int PRIMARY KEY, label int, amount int); CREATE TABLE loads (id int PRIMARY KEY, amount int)")
+		archive.mustRun("CREATE SUBSCRIPTION archive CONNECTION '" + connectionString + " dbname=mirror' PUBLICATION relayed")
+		archive.waitForValue("SELECT count(*) FROM items", "24")
+		f.source.mustRunScript("TRUNCATE items")
+		f.source.mustRunScript("INSERT INTO loads VALUES (1, 0)")
+		archive.waitForValue("SELECT count(*) FROM loads", "1")
+		rowCount = string(archive.mustRun("SELECT count(*) FROM items").Rows[0][0])
+	})
+	return rowCount
+}
+
+func TestKnownBugSubscriptionRelaysTruncateAsDeletes(t *testing.T) {
+	markParallel(t)
+	require.Equal(t, "24", relayTruncation(t, "insert, truncate"), "the bug is fixed if the consumer has no row")
+	require.Equal(t, "0", relayTruncation(t, "insert, update, delete"), "the bug is fixed if the consumer keeps its rows")
+}
