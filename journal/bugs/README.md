@@ -39,6 +39,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A new publication sent half of an open key update](backup-and-replication/new-publication-misses-open-key-update.md)
 - fixed: [The replacement of a published table's primary key was refused](backup-and-replication/primary-key-replacement-is-refused-in-published-table.md)
 - fixed: [pg_publication_tables exhausted a node](backup-and-replication/publication-tables-view-exceeds-node-memory.md)
+- **open**: [A subscription relays TRUNCATE as deletes](backup-and-replication/relayed-truncate-becomes-deletes.md)
 - fixed: [A restarted copy deleted the rows of another subscription](backup-and-replication/restarted-copy-deletes-other-subscription.md)
 - fixed: [`spate restore --at` restored transactions that began after that time](backup-and-replication/restore-at-includes-later-commits.md)
 - fixed: [A restore turned an open session into another role](backup-and-replication/restore-changes-role-of-open-session.md)
@@ -674,6 +675,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A batch of one long statement closed the link to a node](resource-limits/long-statement-batch-closes-node-link.md)
 - **partly fixed**: [Very long statement texts exceeded the memory of a proxy](resource-limits/long-texts-exceed-proxy-memory.md)
 - fixed: [Rows that a correct plan must hold exceeded the memory of a statement](resource-limits/materialized-rows-exceed-statement-memory.md)
+- **open**: [At the memory limit, all retried imports but one are refused](resource-limits/memory-limit-refuses-all-imports-but-one.md)
 - fixed: [The values of min and max did not count as statement memory](resource-limits/min-max-state-not-counted.md)
 - fixed: [A loop that nested a record ended every node](resource-limits/nested-record-overflows-node-stack.md)
 - fixed: [A scan of an index on a routine with an unqualified call gave 54000](resource-limits/nested-routine-index-exceeds-statement-memory.md)
@@ -692,6 +694,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [quote_literal built values of any size](resource-limits/quote-functions-ignore-value-limit.md)
 - fixed: [A domain whose CHECK cast to itself ended every node](resource-limits/recursive-domain-check-overflows-node-stack.md)
 - fixed: [A recursive function with nested subqueries ended every node](resource-limits/recursive-function-overflows-node-stack.md)
+- fixed: [A write kept its whole request in memory](resource-limits/remote-writes-pin-request-payloads.md)
 - fixed: [A transaction kept every version of a table that it changed](resource-limits/repeated-table-changes-exceed-node-memory.md)
 - fixed: [The limit on a result row applied only after the whole row was in memory](resource-limits/result-row-limit-checked-after-encoding.md)
 - **partly fixed**: [Retried imports took a node above its memory limit again](resource-limits/retried-imports-exceed-memory-limit-again.md)

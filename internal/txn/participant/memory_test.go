@@ -73,3 +73,16 @@ func TestKnownBugManyRetriesGrowAboveMemoryLimit(t *testing.T) {
 	require.NotNil(t, addLocks(retries[0], 200))
 	assert.Nil(t, addLocks(retries[1], 200), "the bug is fixed if only the last retry grows above the limit")
 }
+
+func TestKnownBugEachChangeOfExcessRefusesAnotherRetry(t *testing.T) {
+	e, excessBytes := newTestEngine(t), int64(0)
+	e.MeasureHeapExcess = func() int64 { return excessBytes }
+	retries := []*participant{{engine: e}, {engine: e}, {engine: e}}
+	for _, retry := range retries {
+		require.Nil(t, addLocks(retry, 1000))
+	}
+	excessBytes = 2
+	require.NotNil(t, addLocks(retries[0], 200))
+	excessBytes = 1 // the locks of the first, which would free more than the excess, are not collected yet
+	assert.ErrorContains(t, addLocks(retries[1], 200), "without free memory")
+}

@@ -22,6 +22,6 @@ The excess is that of Go's memory, not of the live heap, so any further growth o
 
 **Cost.** One of two imports of 160,000 parents gets 54000 again. They do not fit: together they need 257 to 259 MiB, and two of 175,000 need 271. Imports that would peak within a few MiB of the limit can be refused too.
 
-**Open.** Eight imports exceeded the limit by 7 MiB in one of two runs. By reading, each change of the excess refuses one import while the others grow, and a commit is never refused.
+**Open.** Eight imports exceeded the limit by 7 MiB in one of two runs. An independent tester (a model) measured 266 MiB for 16 imports of 70,000 parents, and 274 for 32; 0.5.0 reaches 331 with 16. By reading, each change of the excess refuses one import while the others grow, and a commit is never refused.
 
 **Test.** `types.TestHeapHasExcessOnlyAtMemoryLimitOfProcess`, `participant.TestKnownBugManyRetriesGrowAboveMemoryLimit`.
