@@ -21,4 +21,6 @@ const (
 	WritesEqualRow
 	// WritesKeyUpdate is an update of the primary key of which a publication would send only the delete or the insert.
 	WritesKeyUpdate
+	// WritesUnrecordedKeyUpdate is any other update of the primary key.
+	WritesUnrecordedKeyUpdate
 )

@@ -232,3 +232,16 @@ func TestKnownBugStreamWithoutDeletesCannotOrderMixedCycle(t *testing.T) {
 		require.ErrorContains(f, f.catchUp(f.T, f.admin), "is a duplicate")
 	})
 }
+
+// The consumer has a unique index only on label. The cycle runs through the primary key and amount.
+func TestKnownBugCycleOfUpdatesMisordersAnotherUniqueIndex(t *testing.T) {
+	runWithStream(t, Options{NodeCount: 1, HistoryPeriod: history.DefaultPeriod}, func(f *streamFixture) {
+		f.readChanges("DELETE FROM items WHERE id = 3; UPDATE items SET amount = id")
+		f.admin.mustRunScript("CREATE UNIQUE INDEX ON items (amount)")
+		f.publishOnly("insert, update")
+		f.admin.mustRunScript(`UPDATE items SET amount = -9 WHERE id = 6; UPDATE items SET label = -9 WHERE id = 8;
+			UPDATE items SET label = 8 WHERE id = 7; UPDATE items SET id = 3, label = 7 WHERE id = 5;
+			UPDATE items SET id = 5 WHERE id = 6; UPDATE items SET amount = 6 WHERE id = 3`)
+		require.ErrorContains(f, f.catchUp(f.T, f.admin), "is a duplicate")
+	})
+}

@@ -114,17 +114,6 @@ func (c *Catalog) ListKeyUpdateDependencies(table *Table) []kv.ObjectID {
 	return objects
 }
 
-type equalUpdateDependenciesKey struct{}
-
-// ListEqualUpdateDependencies returns the object without data that each change of a publication with PublishesUpdate annotates. The
-// caller must not modify the result.
-func (c *Catalog) ListEqualUpdateDependencies() []kv.ObjectID {
-	objects, _ := Memoize(c, equalUpdateDependenciesKey{}, func() ([]kv.ObjectID, error) {
-		return []kv.ObjectID{c.GetNameObjectID("", "equal updates", false)}, nil
-	})
-	return objects
-}
-
 // ListPublishedColumns returns the columns that a stream has. See Publication.OmitsGeneratedKeys.
 func (t *Table) ListPublishedColumns(omitsGeneratedKeys bool) []*Column {
 	return slices.DeleteFunc(slices.Clone(t.GetVisibleColumns()), func(column *Column) bool {

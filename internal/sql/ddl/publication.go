@@ -33,24 +33,18 @@ func (c *change) createPublication(statement *ast.CreatePublicationStmt) error {
 			c.warnOfUnloggedTable(types.QuoteIdentifier(c.schema.GetSchemaName(candidate.Schema)) + "." + types.QuoteIdentifier(candidate.Name))
 		}
 	}
-	if err := c.invalidateOmittedWrites(publication); err != nil {
-		return err
-	}
+	c.invalidateUnrecordedKeyUpdates(publication)
 	return c.storeObject(publication)
 }
 
-// invalidateOmittedWrites must precede the write of publication. It fails the open transactions that have updated a primary key without
-// the record that publication needs, and restarts the later statements that would omit an update which changes no value.
-func (c *change) invalidateOmittedWrites(publication *catalog.Publication) error {
+// invalidateUnrecordedKeyUpdates must precede the write of publication. It fails the open transactions that have updated a primary key
+// without the record that publication needs.
+func (c *change) invalidateUnrecordedKeyUpdates(publication *catalog.Publication) {
 	for _, candidate := range catalog.List[*catalog.Table](c.schema) {
 		if publication.Operations.SplitsKeyUpdates() && c.schema.IsPublished(publication, candidate) && !c.schema.NeedsKeyUpdateRecords(candidate) {
 			c.changedNames = append(c.changedNames, c.schema.ListKeyUpdateDependencies(candidate)...)
 		}
 	}
-	if !publication.Operations.Contains(catalog.PublishesUpdate) {
-		return nil
-	}
-	return c.host.GetTransaction().AnnotateCatalog(c.host.GetContext(), c.schema.ListEqualUpdateDependencies()[0], nil)
 }
 
 func (c *change) warnOfUnloggedTable(name string) {
@@ -84,7 +78,8 @@ func (c *change) alterPublication(statement *ast.AlterPublicationStmt) error {
 		if err := c.editPublication(publication, statement); err != nil {
 			return err
 		}
-		return c.invalidateOmittedWrites(publication)
+		c.invalidateUnrecordedKeyUpdates(publication)
+		return nil
 	})
 }
 

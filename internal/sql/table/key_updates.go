@@ -50,6 +50,7 @@ func (b *Batch) RecordKeyUpdate(w *Writer, oldValues, newValues []types.Value) e
 	txn := b.host.GetTransaction()
 	if !schema.NeedsKeyUpdateRecords(w.Table) {
 		txn.UseCatalog(schema.ListKeyUpdateDependencies(w.Table))
+		txn.RecordRowWrites(w.Table.GetObjectID(), kv.WritesUnrecordedKeyUpdate)
 		return nil
 	}
 	rowKeys := [][]byte{AppendPrimaryKey(nil, w.Table, oldValues), AppendPrimaryKey(nil, w.Table, newValues)}

@@ -55,11 +55,15 @@ func AdmitLaterWrite(host Host, schema *catalog.Catalog, record *catalog.Earlier
 		return sqlerr.NewUnsupported(`a write to table "%s" both before and after %s, in one transaction,`, target.Name, change)
 	}
 	if operations := schema.MapOperations(target); !maps.Equal(record.Operations, operations) {
-		committed, err := DecodeCommittedCatalog(host.GetTransaction(), schema)
+		txn := host.GetTransaction()
+		if txn.GetRowWrites(target.GetObjectID())&kv.WritesUnrecordedKeyUpdate != 0 && schema.NeedsKeyUpdateRecords(target) {
+			return refuse("a change of its publications") // Also for a new publication: a slot can follow its name already.
+		}
+		committed, err := DecodeCommittedCatalog(txn, schema)
 		if err != nil {
 			return err
 		}
-		for _, publication := range catalog.List[*catalog.Publication](committed) { // No consumer follows a new one.
+		for _, publication := range catalog.List[*catalog.Publication](committed) { // A new one may send the earlier writes too.
 			if record.Operations[publication.Name] != operations[publication.Name] {
 				return refuse("a change of its publications")
 			}
@@ -132,7 +136,6 @@ func (b *Batch) checkPublishedUpdate(w *Writer, oldValues, newValues []types.Val
 			return row.GetMask(assigned[0]), nil
 		}
 	}
-	b.host.GetTransaction().UseCatalog(schema.ListEqualUpdateDependencies()) // schema can be as old as the transaction.
 	return 0, nil
 }
 

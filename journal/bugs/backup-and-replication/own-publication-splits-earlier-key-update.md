@@ -1,0 +1,11 @@
+# A transaction's own new publication sent half of its earlier key update
+
+Found by an independent tester (a model). A slot followed the name of a dropped publication. One transaction updated a primary key, created that publication without `insert` or `delete`, and wrote the table again.
+The consumer lost the row or had it twice, without an error.
+
+**Cause.** `AdmitLaterWrite` assumed that no consumer follows a new publication, and so published the earlier writes too. The key update among them had no [record](stream-without-deletes-duplicates-row-with-new-key.md).
+
+**Fix.** The transaction notes a key update without a record (`kv.WritesUnrecordedKeyUpdate`). The later write then gets 0A000 if a publication needs records, as it does after the change of a committed publication.
+Refusing every write after a new publication would break migrations that fill a table and publish it. Those, and tables of the same transaction, are unaffected.
+
+**Test.** `sim.TestOwnPublicationRefusesLaterWriteOnlyAfterUnrecordedKeyUpdate`.
