@@ -24,3 +24,20 @@ func TestSchemaChangesAndDeferrableReadersRunDuringMassScaleIn(t *testing.T) {
 		}
 	})
 }
+
+// See journal/bugs/cluster/slow-seal-of-drained-node-fails-readers.md.
+func TestKnownBugDeferrableReaderFailsDuringSlowSealOfDrainedNode(t *testing.T) {
+	const script = "BEGIN READ ONLY DEFERRABLE; SELECT count(*) FROM counters; COMMIT"
+	runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+		s.scaleOut(len(s.nodes) + 1)
+		recovery := s.holdRecovery()
+		require.NoError(t, s.Admin.Scale(s.ctx, uint32(len(s.nodes))))
+		recovery.waitForHit(nil)
+		time.Sleep(convergenceDelay)
+		require.Equal(t, "[3]", s.openSession("UPDATE counters SET total = 1", "BEGIN READ ONLY").requireRows("SELECT sum(total) FROM counters"))
+		s.openSession().requireSQLState("40001", script)
+		recovery.release()
+		time.Sleep(convergenceDelay)
+		s.openSession().requireRows(script)
+	})
+}

@@ -41,6 +41,8 @@ type output struct {
 	call    rpc.Request
 	hasCall bool
 	hasSent bool
+	// hasRequestedInput is set once a reply to the request has had the state NEEDS_INPUT.
+	hasRequestedInput bool
 	// hasIrreversibleEffect is that of protocol.Reply.
 	hasIrreversibleEffect bool
 
@@ -80,7 +82,7 @@ func (p *portalState) isSuspended() bool { return p.isLimited && p.rowCount >= p
 func (o *output) reset(call rpc.Request) {
 	o.call = call
 	o.hasCall = true
-	o.hasSent, o.hasIrreversibleEffect = false, false
+	o.hasSent, o.hasRequestedInput, o.hasIrreversibleEffect = false, false, false
 	o.truncate(0)
 }
 
@@ -232,6 +234,7 @@ func (o *output) sendPartial(state protocol.Reply_State) error {
 	w.server.sendReply(o.call, w.addDelays(reply))
 	o.hasCall = false
 	o.hasSent, o.hasSentRows = true, true
+	o.hasRequestedInput = o.hasRequestedInput || state == protocol.Reply_NEEDS_INPUT
 	w.restart.isValid = false
 	o.truncate(0)
 	if cap(o.buffer) > largeRowBytes {
@@ -282,15 +285,19 @@ func (o *output) informProxy(reply *protocol.Reply) error {
 	return o.waitForCall()
 }
 
-// forbidRerun implements sql.Session.ForbidRerun. A proxy that has had no reply would repeat the request after the loss of this node.
+// forbidRerun implements sql.Session.ForbidRerun. A proxy that has flushed no output would repeat the request after the loss of this node,
+// and it does not flush the rows of a suspended portal. It has flushed before it sends COPY input, which a further continuation would replace.
 func (o *output) forbidRerun() error {
-	w, isProxyInformed := o.worker, o.hasSent || o.hasIrreversibleEffect
+	w, isProxyInformed := o.worker, o.hasRequestedInput || o.hasIrreversibleEffect
 	w.txn.DisableRedirect()
 	w.restart.isValid, o.hasIrreversibleEffect = false, true
 	if isProxyInformed {
 		return nil
 	}
-	return o.informProxy(&protocol.Reply{State: protocol.Reply_PARTIAL, HasIrreversibleEffect: true})
+	if err := o.waitToSend(); err != nil {
+		return err
+	}
+	return o.informProxy(&protocol.Reply{State: protocol.Reply_PARTIAL, HasIrreversibleEffect: true, SideEffects: o.sideEffects})
 }
 
 func (o *output) sendIfFull() error {
