@@ -21,6 +21,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [The online migration omitted unlogged tables](backup-and-replication/cut-over-omits-unlogged-tables.md)
 - fixed: [The manual's cut-over left a restarted sequence at its start](backup-and-replication/cut-over-skips-restarted-sequence.md)
 - fixed: [A cycle of updates stopped a consumer that lacked the unique index](backup-and-replication/cycle-of-updates-stops-consumer-without-index.md)
+- **open**: [A cycle of updates stops a consumer whose unique index is outside the cycle](backup-and-replication/cycle-stops-consumer-with-other-index.md)
 - fixed: [DROP SUBSCRIPTION in a restored dump dropped the slot of its original](backup-and-replication/drop-subscription-destroys-slot-of-other-subscriber.md)
 - fixed: [A dropped slot kept streaming on a MinIO with one drive](backup-and-replication/dropped-slot-keeps-streaming-on-single-drive-minio.md)
 - fixed: [An exchange of keys sent a delete that the publication excluded](backup-and-replication/exchange-sends-unpublished-delete.md)
@@ -37,6 +38,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [DROP EXPRESSION passed the check of an exchange of names](backup-and-replication/name-swap-after-drop-expression-truncates-other-table.md)
 - fixed: [A new primary key hid an update to a column's default](backup-and-replication/new-key-omits-update-to-default.md)
 - fixed: [A new publication sent half of an open key update](backup-and-replication/new-publication-misses-open-key-update.md)
+- fixed: [A transaction's own new publication sent half of its earlier key update](backup-and-replication/own-publication-splits-earlier-key-update.md)
 - fixed: [The replacement of a published table's primary key was refused](backup-and-replication/primary-key-replacement-is-refused-in-published-table.md)
 - fixed: [pg_publication_tables exhausted a node](backup-and-replication/publication-tables-view-exceeds-node-memory.md)
 - **open**: [A subscription relays TRUNCATE as deletes](backup-and-replication/relayed-truncate-becomes-deletes.md)
@@ -77,6 +79,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A stream truncated the other table after an exchange of names](backup-and-replication/stream-truncates-other-table-after-name-swap.md)
 - fixed: [A publication without deletes duplicated a row whose key changed](backup-and-replication/stream-without-deletes-duplicates-row-with-new-key.md)
 - **partly fixed**: [A publication without deletes sent updates in an order that violated a unique index](backup-and-replication/stream-without-deletes-misorders-unique-updates.md)
+- **open**: [An open transaction omits an update that changes no value after a publication change](backup-and-replication/streaming-statement-omits-equal-update.md)
 - fixed: [A subscription cleared its error while the publisher decoded the failing transaction](backup-and-replication/subscription-clears-error-during-slow-retry.md)
 - fixed: [A subscription could commit a part of a transaction](backup-and-replication/subscription-commits-part-of-transaction.md)
 - fixed: [A subscription copied a partition that is published through its root](backup-and-replication/subscription-copies-partition-published-through-root.md)
@@ -93,6 +96,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [Temporary tables kept a subscription's copy from finishing](backup-and-replication/temporary-tables-block-initial-copy.md)
 - fixed: [A transaction that was prepared at a crash fails the branch that replaces a lost checkpoint](backup-and-replication/undecided-notify-fails-rescue-branch.md)
 - fixed: [The manual's way to undo a DELETE failed for a table with a generated column](backup-and-replication/undo-guide-fails-on-generated-column.md)
+- fixed: [A publication of another table failed an update that changed no value](backup-and-replication/unrelated-publication-fails-equal-update.md)
 - fixed: [A write of no row made the stream send a dropped column](backup-and-replication/write-of-no-row-sends-dropped-column.md)
 
 ## cluster
@@ -158,6 +162,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [One client that gave up delayed the retries of a closed loop](cluster/shedding-starves-retries-on-held-connections.md)
 - **partly fixed**: [A one-row lookup was refused because a report had the same letters](cluster/short-query-refused-as-other-text.md)
 - fixed: [A cluster whose nodes took over a minute to start never got one](cluster/slow-node-start-never-completes.md)
+- **open**: [READ ONLY DEFERRABLE gets 40001 while a drained node is sealed on slow storage](cluster/slow-seal-of-drained-node-fails-readers.md)
 - **partly fixed**: [A node without storage was never replaced while the store was slow](cluster/slow-store-never-replaces-cut-off-node.md)
 - fixed: [`spate_split` waited for its own transaction](cluster/split-after-bulk-write-never-returns.md)
 - fixed: [spate_split gave XX000 for a key over 4 KiB](cluster/split-with-long-key-gives-internal-error.md)
@@ -667,6 +672,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A large statement whose BEFORE trigger wrote its own table got 54000](resource-limits/large-soft-delete-exceeds-memory.md)
 - fixed: [One large `UPDATE` exceeds the transaction limit if rows keep their values](resource-limits/large-update-of-unchanged-rows-exceeds-limit.md)
 - fixed: [The channels of `LISTEN` exhausted a proxy](resource-limits/listened-channels-exceed-proxy-memory.md)
+- fixed: [A small local write kept its whole chunk in memory](resource-limits/local-write-retains-slab-chunk.md)
 - fixed: [A lock holder queued for plan memory behind the waiters for its lock](resource-limits/lock-holder-waits-for-plan-memory.md)
 - fixed: [Large statements on one row waited for each other's memory](resource-limits/lock-holder-waits-for-statement-memory.md)
 - **partly fixed**: [Statements that waited for a row lock blocked every other large message](resource-limits/lock-waiters-block-unrelated-large-messages.md)
@@ -736,6 +742,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [The repeated read of a system table continued after its deadline](schema-changes/catalog-recheck-continues-after-deadline.md)
 - fixed: [The repeated read of a system table panics when it yields](schema-changes/catalog-recheck-panics-at-yield.md)
 - fixed: [Dropping and adding a column shifted the fields of stored rows](schema-changes/column-change-shifts-stored-row-constructor.md)
+- **open**: [COMMENT and GRANT fail an update with a large result](schema-changes/comment-fails-update-with-large-result.md)
 - fixed: [CREATE INDEX CONCURRENTLY aborted writers](schema-changes/concurrent-index-build-aborts-writers.md)
 - fixed: [A concurrent index build skipped an open writer after a connection reset](schema-changes/concurrent-index-skips-writer-after-connection-reset.md)
 - fixed: [USING INDEX renamed an index without its regclass literals](schema-changes/constraint-using-index-breaks-regclass-view.md)
@@ -903,6 +910,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A repeated parameter in options kept its first value](sessions/startup-options-first-value-wins.md)
 - fixed: [statement_timestamp() differed from now() in the query string of BEGIN](sessions/statement-time-differs-within-query-string.md)
 - fixed: [statement_timeout started again with each retry](sessions/statement-timeout-restarts-with-each-retry.md)
+- fixed: [The proxy repeated a slot change that followed a suspended portal](sessions/suspended-portal-repeats-slot-change.md)
 - fixed: [A syntax error in a failed transaction gave 25P02](sessions/syntax-error-in-failed-transaction.md)
 - fixed: [UNLISTEN dropped an acknowledged notification](sessions/unlisten-drops-committed-notification.md)
 - fixed: [A portal called volatile functions and locked rows beyond its row limit](sessions/volatile-portal-runs-past-row-limit.md)

@@ -55,6 +55,19 @@ func TestWriteDoesNotRetainRolledBackPartOfRequest(t *testing.T) {
 	}
 }
 
+// The coordinator allocates a small local write in a chunk that also holds later ones, which it can roll back.
+func TestSmallValueOfLargeTransactionDoesNotRetainItsChunk(t *testing.T) {
+	txn := beginTestTxn(newTestEngine(t))
+	require.Equal(t, wire.Result_OK, txn.writeRow(t, testKey, make([]byte, memoryUnitBytes)).Status)
+	operation := &wire.Operation{Kind: wire.Operation_WRITE, Writes: append(make([]byte, 0, 2048), encodeInsert(1, 220)...)}
+	chunk := weak.Make(&operation.Writes[0])
+	require.Equal(t, wire.Result_OK, txn.sendOperation(t, operation).Status)
+	operation.Writes = nil
+	runtime.GC()
+	assert.True(t, chunk.Value() == nil, "the chunk is reachable")
+	txn.End()
+}
+
 func TestSmallRequestAndDominantValueAreNotCopied(t *testing.T) {
 	for _, valueBytes := range []int{500, 100_000} {
 		txn := beginTestTxn(newTestEngine(t))

@@ -117,7 +117,7 @@ func (p *participant) writeKey(op *request, write *nodestate.Write, result *wire
 	if next := p.findBlockingReader(entry, write.Key, &pending); !next.isZero() {
 		return next
 	}
-	if len(write.Value) < op.payloadBytes-op.payloadBytes/8 { // A longer one accounts for the payload, and a copy would double the peak.
+	if op.payloadBytes <= maxAliasedPayloadBytes || len(write.Value) < op.payloadBytes-op.payloadBytes/8 { // Otherwise it accounts for the payload, and a copy would double the peak.
 		pending.Value = p.detachFromPayload(op, write.Value)
 	}
 	p.pushWrite(lock, pending)

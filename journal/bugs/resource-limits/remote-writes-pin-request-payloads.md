@@ -7,7 +7,7 @@ That node reached 397 MiB with a limit of 160 MiB, without an error. 0.5.0 does 
 travelled with the large ones. A rollback or a spill subtracted those, and the remaining write, or the key of a remaining lock, kept them reachable.
 A local batch of writes shares one allocation in the same way, and so did the objects of one schema change in the catalog of another node.
 
-**Fix.** A write copies its key and value if its request exceeds 4 KiB, or once its participant counts 32 KiB. A value that is 7/8 of its request is
+**Fix.** A write copies its key and value if its request exceeds 4 KiB, or once its participant counts 32 KiB. A value that is 7/8 of a [large request](local-write-retains-slab-chunk.md) is
 not copied, since that would double the peak of a wide row. Catalog objects are always copied. The workload now peaks at 47 MiB.
 
 **Rejected.** A threshold on the request alone: each of very many small writes could keep 4 KiB and count 270 bytes. Copying into the participant's slab: a
