@@ -219,29 +219,39 @@ func TestCheckOfParameterReplacesNoCheckOfAnotherValue(t *testing.T) {
 }
 
 // The outcomes are those of PostgreSQL 18.
-func TestOperandFieldAndExecuteArgumentAreCheckedOnce(t *testing.T) {
+func TestEqualValueBesideParameterIsChecked(t *testing.T) {
 	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
 		conn := p.connect(t)
-		execute(t, conn, createFreshDomain+`; CREATE TYPE item AS (code fresh, quantity int);
-			CREATE TABLE carts (id int, codes fresh[]); INSERT INTO carts VALUES (1, NULL), (2, NULL), (3, NULL)`)
+		execute(t, conn, createFreshDomain+"; CREATE TABLE carts (codes fresh[]); INSERT INTO carts VALUES (NULL)")
 		for _, test := range []struct{ statement, value string }{
-			{"SELECT ($1::item).code", "(1,1)"},
-			{"SELECT code FROM unnest($1::item[])", `{"(2,1)"}`},
-			{"UPDATE carts SET codes = array_append(codes, $1) WHERE id = 1", "3"},
-			{"UPDATE carts SET codes = codes || $1 WHERE id = 2", "{4}"},
-			{"UPDATE carts SET codes = coalesce($1, codes) WHERE id = 3", "{7}"},
+			{"INSERT INTO tickets SELECT 21 FROM carts WHERE array_append(codes, $1) IS NOT NULL", "21"},
+			{"INSERT INTO carts SELECT '{22}' FROM carts WHERE coalesce($1, codes) IS NOT NULL", "{22}"},
+			{"CREATE TABLE copied AS SELECT $1::fresh WHERE false UNION ALL SELECT 23::fresh", "23"},
 		} {
-			run := func() error {
-				return conn.PgConn().ExecParams(t.Context(), test.statement, [][]byte{[]byte(test.value)}, nil, nil, nil).Read().Err
-			}
-			assert.NoError(t, run(), test.statement)
-			requireCode(t, "23514", run())
+			requireCode(t, "23514", conn.PgConn().ExecParams(t.Context(), test.statement, [][]byte{[]byte(test.value)}, nil, nil, nil).Read().Err)
 		}
-		execute(t, conn, "PREPARE scalar AS SELECT $1::fresh FROM tickets; PREPARE composite AS SELECT ($1::item).code")
-		for _, statement := range []string{"EXECUTE scalar (5::fresh)", "EXECUTE composite ('(6,1)')"} {
-			assert.NoError(t, conn.PgConn().Exec(t.Context(), statement).Close(), statement)
-			requireCode(t, "23514", conn.PgConn().Exec(t.Context(), statement).Close())
-		}
+		declared := []uint32{uint32(queryInteger(t, conn, "SELECT 'fresh'::regtype::int8"))}
+		requireCode(t, "23514", conn.PgConn().ExecParams(t.Context(), "INSERT INTO tickets SELECT 24 WHERE $1 > 0", [][]byte{[]byte("24")}, declared, nil, nil).Read().Err)
+	})
+}
+
+// PostgreSQL 18 refuses the statement too, with 42P08.
+func TestOperandParameterIsCheckedAfterUseAsBaseType(t *testing.T) {
+	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
+		conn := p.connect(t)
+		execute(t, conn, createVolatileDomain+"; INSERT INTO seats VALUES (1, '{1}'); CREATE TABLE history (price int, prices text)")
+		const statement = "INSERT INTO history SELECT $1, array_append(prices, $1)::text FROM seats"
+		requireCode(t, "23514", conn.PgConn().ExecParams(t.Context(), statement, [][]byte{[]byte("-1")}, nil, nil, nil).Read().Err)
+	})
+}
+
+// The outcomes are those of PostgreSQL 18.
+func TestCastInExecuteArgumentIsCheckedBeforeNextArgument(t *testing.T) {
+	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
+		conn := p.connect(t)
+		execute(t, conn, createPositiveDomain+"; CREATE SEQUENCE calls; PREPARE p AS SELECT $1::positive, $2::bigint")
+		requireCode(t, "23514", conn.PgConn().Exec(t.Context(), "EXECUTE p ((-1)::positive, nextval('calls'))").Close())
+		assert.EqualValues(t, 1, queryInteger(t, conn, "SELECT nextval('calls')"))
 	})
 }
 
@@ -260,10 +270,39 @@ func TestKnownBugParameterCheckReplacesCheckOfEqualValue(t *testing.T) {
 func TestKnownBugParameterCheckIsRepeated(t *testing.T) {
 	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
 		conn := p.connect(t)
-		execute(t, conn, createFreshDomain)
-		for _, statement := range []string{"INSERT INTO tickets VALUES ($1::fresh)", "INSERT INTO tickets VALUES ($1), ($1)", "SELECT $1::fresh FROM generate_series(1, 2)"} {
-			requireCode(t, "23514", conn.PgConn().ExecParams(t.Context(), statement, [][]byte{[]byte("1")}, nil, nil, nil).Read().Err)
+		execute(t, conn, createFreshDomain+`; CREATE TYPE item AS (code fresh, quantity int);
+			CREATE TABLE carts (codes fresh[]); INSERT INTO carts VALUES (NULL)`)
+		for _, test := range []struct{ statement, value string }{
+			{"INSERT INTO tickets VALUES ($1::fresh)", "1"},
+			{"INSERT INTO tickets VALUES ($1), ($1)", "1"},
+			{"SELECT $1::fresh FROM generate_series(1, 2)", "1"},
+			{"SELECT ($1::item).code", "(1,1)"},
+			{"SELECT code FROM unnest($1::item[])", `{"(1,1)"}`},
+			{"UPDATE carts SET codes = array_append(codes, $1)", "1"},
+			{"UPDATE carts SET codes = codes || $1", "{1}"},
+			{"UPDATE carts SET codes = coalesce($1, codes)", "{1}"},
+			{"CREATE TABLE copied AS SELECT $1::fresh", "1"},
+		} {
+			requireCode(t, "23514", conn.PgConn().ExecParams(t.Context(), test.statement, [][]byte{[]byte(test.value)}, nil, nil, nil).Read().Err)
 		}
+		declared := []uint32{uint32(queryInteger(t, conn, "SELECT 'fresh'::regtype::int8"))}
+		requireCode(t, "23514", conn.PgConn().ExecParams(t.Context(), "INSERT INTO tickets VALUES ($1)", [][]byte{[]byte("1")}, declared, nil, nil).Read().Err)
+		execute(t, conn, "PREPARE scalar AS SELECT $1::fresh FROM tickets; PREPARE composite AS SELECT ($1::item).code")
+		for _, statement := range []string{"EXECUTE scalar (1::fresh)", "EXECUTE composite ('(1,1)')"} {
+			requireCode(t, "23514", conn.PgConn().Exec(t.Context(), statement).Close())
+		}
+		assert.Zero(t, queryInteger(t, conn, "SELECT count(*) FROM used"), "each statement must have found the value 1 unused")
+	})
+}
+
+// PostgreSQL gives 42P08. See journal/bugs/types/second-use-removes-volatile-domain-of-parameter.md.
+func TestKnownBugUseAsBaseTypeRemovesDomainOfParameter(t *testing.T) {
+	runWithProxy(t, 1, func(t *testing.T, p *testProxy) {
+		conn := p.connect(t)
+		execute(t, conn, createPositiveDomain+"; INSERT INTO seats VALUES (1, '{1}'); CREATE TABLE history (price int, prices text)")
+		const statement = "INSERT INTO history SELECT $1, array_append(prices, $1)::text FROM seats"
+		require.NoError(t, conn.PgConn().ExecParams(t.Context(), statement, [][]byte{[]byte("-1")}, nil, nil, nil).Read().Err)
+		assert.Equal(t, "{1,-1}", queryText(t, conn, "SELECT prices FROM history"))
 	})
 }
 

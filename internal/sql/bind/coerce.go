@@ -21,7 +21,7 @@ func (b *Binder) coerce(e *tree.Expression, target *types.Type, context builtin.
 		b.recordImplicitCast(e, target)
 	}
 	converted := b.convertValue(e, target, context)
-	if !e.ValueType.Is(target) && target.HasDomainField() && !b.hasVolatileParameterCheck(e, target) {
+	if !e.ValueType.Is(target) && target.HasDomainField() {
 		return b.newDomainCheck(tree.FieldDomainCheckKind, converted, target)
 	}
 	return converted
@@ -185,9 +185,7 @@ func (b *Binder) parseDomainArrays(branches []*tree.Expression) []*tree.Expressi
 		return branches
 	}
 	return collect.Map(branches, func(e *tree.Expression) *tree.Expression {
-		if b.hasVolatileParameterCheck(e, branches[index].ValueType) {
-			return b.coerce(e, branches[index].ValueType, builtin.Explicit)
-		} else if e.IsUnknown() {
+		if e.IsUnknown() {
 			return b.castExplicitly(e, branches[index].ValueType)
 		}
 		return e

@@ -33,17 +33,6 @@ func HasVolatileCheck(host Host, version *catalog.Catalog, t *types.Type) bool {
 	})
 }
 
-// isUntypedParameter reports whether e is a client's parameter that takes its type from this use. The domains of that type are checked
-// before the statement runs.
-func (b *Binder) isUntypedParameter(e *tree.Expression) bool {
-	return e.Kind == tree.ParameterKind && e.IsUnknown() && b.InfersParameters
-}
-
-// hasVolatileParameterCheck reports whether e is an untyped parameter whose check as target must not be repeated.
-func (b *Binder) hasVolatileParameterCheck(e *tree.Expression, target *types.Type) bool {
-	return b.isUntypedParameter(e) && HasVolatileCheck(b.host, b.Namespace.Catalog, target)
-}
-
 // mayBeInferred reports whether e is a client's parameter, which can take a domain from its context without a check.
 func (b *Binder) mayBeInferred(e *tree.Expression) bool {
 	return e.Kind == tree.ParameterKind && b.Variables == nil

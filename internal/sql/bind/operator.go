@@ -86,16 +86,18 @@ func (b *Binder) resolveOperator(name string, left, right *tree.Expression, loca
 
 // refreshParameter returns e with its inferred type, if it is a parameter that a construct uses twice.
 func (b *Binder) refreshParameter(e *tree.Expression) *tree.Expression {
-	if b.isUntypedParameter(e) && b.ParameterTypes[e.Index] != nil {
+	if e.Kind == tree.ParameterKind && e.IsUnknown() && b.InfersParameters && b.ParameterTypes[e.Index] != nil {
 		return e.WithType(b.ParameterTypes[e.Index])
 	}
 	return e
 }
 
 // coerceOperand returns e as an argument of a built-in function. If e is untyped, it must pass the constraints of the domain of target.
+// Bind checks those of a parameter, unless they are volatile.
 func (b *Binder) coerceOperand(e *tree.Expression, target *types.Type) *tree.Expression {
 	converted := b.coerceUncheckedOperand(e, target)
-	if !e.IsUnknown() || !target.HasDomain() || e.IsNullConstant() || b.usesOldBinding() || b.isUntypedParameter(e) {
+	if !e.IsUnknown() || !target.HasDomain() || e.IsNullConstant() || b.usesOldBinding() ||
+		e.Kind == tree.ParameterKind && b.InfersParameters && !HasVolatileCheck(b.host, b.Namespace.Catalog, target) {
 		return converted
 	}
 	return b.withDomainCheck(converted, target)

@@ -54,10 +54,5 @@ func (b *Binder) BindExecuteArgument(node *ast.Node, index int, target, paramete
 		panic(failure.New(sqlerr.DatatypeMismatch, "parameter $%d of type %s cannot be coerced to the expected type %s",
 			index+1, argument.ValueType.GetSQLName(), target.GetSQLName()))
 	}
-	argument = b.coerce(argument, target, builtin.Assignment)
-	// The domains of parameterType are checked before the statement runs.
-	for (argument.Kind == tree.DomainCheckKind || argument.Kind == tree.FieldDomainCheckKind) && argument.Target.GetDeclaredOID() == parameterType.GetDeclaredOID() {
-		argument = argument.Arguments[0]
-	}
-	return b.coerce(argument, parameterType, builtin.Assignment)
+	return b.coerce(b.coerce(argument, target, builtin.Assignment), parameterType, builtin.Assignment)
 }

@@ -43,7 +43,8 @@ func newDomainValue(t *types.Type, value types.Value) domainValue {
 }
 
 // addParameterChecks makes p begin with the checks of declaredTypes, which holds nil for an inferred type, and of the domains that
-// Program.ParameterCheck omits. Those are volatile, so each replaces the first check of the same value by a cast, a call or a writer.
+// Program.ParameterCheck omits. Those are volatile, so that of an inferred type replaces the first check of the same value by a cast,
+// a call or a writer. That of a declared type replaces none: the statement may not check such a parameter again.
 func (c *compiler) addParameterChecks(p *Program, declaredTypes []*types.Type) {
 	parameterTypes, run := slices.Clone(c.ParameterTypes), p.run
 	checkedTypes := make([]*types.Type, max(len(declaredTypes), len(parameterTypes)))
@@ -62,7 +63,9 @@ func (c *compiler) addParameterChecks(p *Program, declaredTypes []*types.Type) {
 			r := getRuntime(f)
 			r.checkedParameters = map[domainValue]int{}
 			for _, index := range volatileIndexes {
-				r.checkedParameters[newDomainValue(parameterTypes[index], f.Parameters[index])]++
+				if index >= len(declaredTypes) || declaredTypes[index] == nil {
+					r.checkedParameters[newDomainValue(parameterTypes[index], f.Parameters[index])]++
+				}
 			}
 			err := run(f)
 			r.checkedParameters = nil

@@ -98,6 +98,9 @@ func (c *compiler) compileSchemaChange(p *Program, node *ast.Node) {
 		}
 		return r.analyzeTables(node.GetVacuumStmt())
 	}
+	if c.InfersParameters { // The inner query is bound again with the inferred types, and then adds no check for them.
+		p.run = withParameterChecks(scope.parameterTypes, p.run)
+	}
 }
 
 func (c *compiler) compileCopy(p *Program, statement *ast.CopyStmt) {

@@ -12,9 +12,12 @@ Found by the author of [the check before the statement](second-use-of-parameter-
 **Cause.** PostgreSQL checks a parameter once, at Bind, and never a value that has the domain already. Spate checks a value wherever it is cast, passed or stored, and the writer of a table does not know where a value comes from.
 So a volatile check runs at the start of the statement, in its snapshot, and replaces the first later check of an equal value. In the last case the parameter loses the domain of its elements together with that of the array, so nothing is checked, whatever the volatility.
 
-**Partly fixed.** [Operands](array-append-checks-parameter-twice.md), [fields and arguments of `EXECUTE`](composite-parameter-domain-check-runs-twice.md) now omit their check because they are the parameter, not because of their value.
+**An attempt that was undone.** [Operands](array-append-checks-parameter-twice.md), [fields and arguments of `EXECUTE`](composite-parameter-domain-check-runs-twice.md) omitted their check because they are the parameter, not because of their value. That left the count to an equal value in more statements, and accepted invalid ones.
 
-**Compared with 0.5.0.** It differs from PostgreSQL in the same four ways. One repetition is new: the elements of `EXECUTE p ('{2}'::list)` are checked twice if `list` is a domain over `fresh[]`, and the parameter has the type `fresh[]`.
+**Narrowed.** The check of a parameter with a declared type also replaced a later one, so `INSERT INTO tickets SELECT 24 WHERE $1 > 0` was accepted with 24; likewise in `CREATE TABLE AS`. A developer (a model) found that by counting the checks before and after the change.
+A declared type now replaces no check, and `CREATE TABLE AS` has its separate check again. Such a parameter is thus checked twice if it is cast or stored. `proxy.TestEqualValueBesideParameterIsChecked` covers both.
+
+**Compared with 0.5.0.** It differs from PostgreSQL in the same four ways. The repetitions for those operands, fields and arguments are new. So is one more: the elements of `EXECUTE p ('{2}'::list)` are checked twice if `list` is a domain over `fresh[]`, and the parameter has the type `fresh[]`.
 
 **Rejected, by reading.** The same rule for casts would leave the count to an equal literal, as in `SELECT $1::fresh, 21::fresh`. Without any count, `SET codes[1] = $1` and `INSERT ... SELECT $1` would be checked twice, where 0.5.0 checks once.
 Undoing the check before the statement would accept the first statement too, and every invalid parameter that is not evaluated.

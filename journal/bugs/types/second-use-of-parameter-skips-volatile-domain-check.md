@@ -6,7 +6,7 @@ if the domain's check called a volatile function. `UPDATE` refused to store that
 **Cause.** Bind omits such a domain. The plan checked the use that gives the parameter its type, which here is not evaluated.
 
 **Fix.** Every statement checks such parameters before it runs, and counts the values that have passed. Each count replaces one later check of the same value and domain outside a routine.
-This replaces the separate check of `CREATE TABLE AS`. It was meant to leave the number of the other checks unchanged, but added one for [composite parameters](composite-parameter-domain-check-runs-twice.md), cast arguments of `EXECUTE` and [restarted queries](statistics-restart-repeats-parameter-check.md).
+At first this also replaced the separate checks of `CREATE TABLE AS` and of a declared type, which [was undone](check-of-parameter-replaces-check-of-equal-value.md). It was meant to leave the number of the other checks unchanged, but added one for [composite parameters](composite-parameter-domain-check-runs-twice.md), cast arguments of `EXECUTE` and [restarted queries](statistics-restart-repeats-parameter-check.md).
 
 **Rejected.** A check before every statement alone [runs twice](domain-check-of-parameter-runs-twice.md); `TestVolatileDomainCheckRunsOnce` failed with it.
 Removing the later checks in the binder would need a rule for casts, calls and each form of `INSERT`, `UPDATE` and `MERGE`, and a mistake there would store an invalid value.
