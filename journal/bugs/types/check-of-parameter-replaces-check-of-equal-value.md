@@ -15,7 +15,7 @@ So a volatile check runs at the start of the statement, in its snapshot, and rep
 **An attempt that was undone.** [Operands](array-append-checks-parameter-twice.md), [fields and arguments of `EXECUTE`](composite-parameter-domain-check-runs-twice.md) omitted their check because they are the parameter, not because of their value. That left the count to an equal value in more statements, and accepted invalid ones.
 
 **Narrowed.** The check of a parameter with a declared type also replaced a later one, so `INSERT INTO tickets SELECT 24 WHERE $1 > 0` was accepted with 24; likewise in `CREATE TABLE AS`. A developer (a model) found that by counting the checks before and after the change.
-A declared type now replaces no check, and `CREATE TABLE AS` has its separate check again. Such a parameter is thus checked twice if it is cast or stored. `proxy.TestEqualValueBesideParameterIsChecked` covers both.
+A declared type now replaces no check, and `CREATE TABLE AS` has its separate check again. Such a parameter is thus checked twice if it is cast or stored, as a declared one is in 0.5.0. `proxy.TestEqualValueBesideParameterIsChecked` covers both.
 
 **Compared with 0.5.0.** It differs from PostgreSQL in the same four ways. The repetitions for those operands, fields and arguments are new. So is one more: the elements of `EXECUTE p ('{2}'::list)` are checked twice if `list` is a domain over `fresh[]`, and the parameter has the type `fresh[]`.
 
