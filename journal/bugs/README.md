@@ -983,7 +983,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 ## types
 
 - fixed: [A quoted argument ignored the interval fields of its domain](types/argument-ignores-interval-fields-of-domain.md)
-- fixed: [Appending a parameter to an array of a volatile domain checked it twice](types/array-append-checks-parameter-twice.md)
+- **open**: [Appending a parameter to an array of a volatile domain checks it twice](types/array-append-checks-parameter-twice.md)
 - fixed: [ARRAY[...] of a domain over an array built two dimensions](types/array-of-array-domain-becomes-two-dimensional.md)
 - fixed: [A domain name could not be called as a cast](types/cast-call-to-domain-fails.md)
 - fixed: [An untyped value that took a domain lacked its modifier](types/cast-to-domain-truncates-parameter.md)
@@ -996,7 +996,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [The second strpos($1, word) of a statement matched case](types/citext-reused-parameter-matches-case.md)
 - fixed: [strpos and replace matched case if only a later argument was citext](types/citext-second-argument-matches-case.md)
 - fixed: [COLLATE "default" was ignored on a column of a domain](types/collate-default-ignored-on-domain-column.md)
-- fixed: [A composite parameter ran the volatile check of a field's domain twice](types/composite-parameter-domain-check-runs-twice.md)
+- **open**: [A composite parameter runs the volatile check of a field's domain twice](types/composite-parameter-domain-check-runs-twice.md)
 - fixed: [CREATE TABLE AS stored a parameter that violates its domain](types/create-table-as-stores-invalid-domain-value.md)
 - fixed: [A cast to a domain was not immutable](types/domain-cast-not-immutable.md)
 - fixed: [A volatile domain check ran twice](types/domain-check-of-parameter-runs-twice.md)
@@ -1009,6 +1009,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [An open transaction read a new enum label as empty](types/enum-behind-domain-reads-empty-label.md)
 - fixed: [A comparison with a domain over an enum checked the other operand](types/enum-domain-comparison-fails.md)
 - fixed: [Variables kept the labels that their enum had at the start of the call](types/enum-variable-keeps-labels-after-rename.md)
+- fixed: [A cast to a domain in an argument of EXECUTE was checked after the other arguments](types/execute-cast-of-ordinary-domain-is-checked-late.md)
 - fixed: [EXECUTE did not check an argument whose inferred type is a domain](types/execute-skips-domain-check.md)
 - fixed: [A result lost its domain but kept the scale, or lost a domain that PostgreSQL keeps](types/expression-over-domain-keeps-its-scale.md)
 - **partly fixed**: [citext outside the search path made every IMMUTABLE routine four times slower](types/immutable-routine-slow-with-hidden-citext.md)
@@ -1026,6 +1027,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [Routines ignored the precision of a domain](types/routine-ignores-domain-precision.md)
 - fixed: [A routine rejected the NULL of an outer join under a NOT NULL domain](types/routine-rechecks-null-of-domain.md)
 - **partly fixed**: [The second use of a parameter skipped a volatile domain check](types/second-use-of-parameter-skips-volatile-domain-check.md)
+- **partly fixed**: [A use of a parameter as the base type removed its volatile domain check](types/second-use-removes-volatile-domain-of-parameter.md)
 - fixed: [After DROP DOMAIN, a query through an index returned a deleted row](types/stale-domain-index-read-after-drop-domain.md)
 - fixed: [The restart of a query with statistics repeated the volatile check of a parameter](types/statistics-restart-repeats-parameter-check.md)
 - fixed: [An IN list chose its type by slots, not by column references](types/stored-in-list-of-columns.md)

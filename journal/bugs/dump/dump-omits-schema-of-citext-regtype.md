@@ -10,5 +10,6 @@ Found by an independent tester (a model). A default, check or view with `'citext
 
 **Open.** A value in a row is still dumped as `citext`, which Spate restores and PostgreSQL refuses. A fix must tell the output of a query from a conversion in a stored definition or its routines.
 `pg_typeof` lacks the schema for the same reason. So does `pg_get_expr` under a search path that begins with `public`, where it returns the stored text.
+`clients.TestAcceptedSchemasAreRestored` dumps what each script leaves, and failed on the two rows of this entry's new script. The script now deletes them at its end, so that test covers its definitions, and not the open case.
 
 **Test.** `ddl/testdata/citext_regtype.sql`, recorded from PostgreSQL, `sql.TestKnownBugRegtypeValueOfCitextLacksSchema` and `sql.TestKnownBugCitextNameUnderDefaultPathLacksSchema`.

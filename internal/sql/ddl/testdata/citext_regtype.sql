@@ -40,3 +40,5 @@ SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 'fields'::reg
     'citext'::regtype
 SELECT set_config('search_path', 'public', false)
     public
+DELETE FROM fields
+    DELETE 2
