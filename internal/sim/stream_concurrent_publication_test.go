@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
 
 	"spate/internal/history"
@@ -102,6 +104,7 @@ func TestKnownBugCommentOrGrantFailsUpdateWithLargeResult(t *testing.T) {
 func TestOwnPublicationRefusesLaterWriteOnlyAfterUnrecordedKeyUpdate(t *testing.T) {
 	const keyUpdate, laterWrite = "UPDATE items SET id = 99 WHERE id = 1; ", "; UPDATE items SET amount = 1 WHERE id = 5"
 	const create, lacksDelete = "CREATE PUBLICATION changes FOR ALL TABLES", " WITH (publish = 'insert, update')"
+	const rewrite, conversion = "; ALTER TABLE items ALTER amount TYPE numeric", "ALTER TABLE items ALTER id TYPE bigint USING id + 100; "
 	const sentKeyUpdate, sentWrite = "U items (id=1) (amount=0 id=99 label=1)", "U items (amount=1 id=5 label=5)"
 	for _, test := range []struct {
 		script, expectedState string
@@ -111,6 +114,17 @@ func TestOwnPublicationRefusesLaterWriteOnlyAfterUnrecordedKeyUpdate(t *testing.
 		{keyUpdate + create + " WITH (publish = 'update, delete')" + laterWrite, "0A000", nil},
 		{keyUpdate + create + lacksDelete + "; ALTER TABLE items ALTER amount TYPE numeric", "0A000", nil},
 		{create + "; " + keyUpdate + "ALTER PUBLICATION changes SET (publish = 'insert, update')" + laterWrite, "0A000", nil},
+		{conversion + create + lacksDelete + laterWrite, "0A000", nil},
+		{"ALTER TABLE items ALTER id TYPE numeric USING id + 100; " + create + " WITH (publish = 'update, delete')" + laterWrite, "0A000", nil},
+		{create + lacksDelete + "; " + keyUpdate + rewrite, "0A000", nil},
+		{rewrite + "; " + create + " WITH (publish = 'update, delete'); " + keyUpdate, "0A000", nil},
+		{create + lacksDelete + "; ALTER TABLE items DROP CONSTRAINT items_pkey, ADD PRIMARY KEY (id, amount)" + laterWrite, "0A000", nil},
+		{create + lacksDelete + "; ALTER TABLE items DROP CONSTRAINT items_pkey, ADD PRIMARY KEY (id, amount)", "", nil},
+		{conversion + create + lacksDelete, "", nil},
+		{rewrite + "; " + create + lacksDelete + laterWrite, "", []string{sentWrite}},
+		{create + "; " + keyUpdate + rewrite, "", []string{"D items (id=1)", "I items (amount=0 id=99 label=1)"}},
+		{keyUpdate + "TRUNCATE items; " + create + lacksDelete + "; INSERT INTO items VALUES (50, 50, 0)", "", []string{"I items (amount=0 id=50 label=50)"}},
+		{keyUpdate + create + " WITH (publish = 'insert, update, truncate'); TRUNCATE items", "", []string{"T items"}},
 		{keyUpdate + create + lacksDelete, "", nil},
 		{keyUpdate + create + laterWrite, "", []string{"D items (id=1)", sentWrite, "I items (amount=0 id=99 label=1)"}},
 		{create + lacksDelete + "; " + keyUpdate + laterWrite, "", []string{sentWrite, sentKeyUpdate}},
@@ -132,4 +146,36 @@ func TestOwnPublicationRefusesLaterWriteOnlyAfterUnrecordedKeyUpdate(t *testing.
 			})
 		})
 	}
+}
+
+func TestUpdateThatKeepsThePrimaryKeyIsNoKeyUpdate(t *testing.T) {
+	var columns strings.Builder
+	for index := range 70 {
+		fmt.Fprintf(&columns, "c%d int, ", index)
+	}
+	runWithStream(t, Options{NodeCount: 1, HistoryPeriod: history.DefaultPeriod}, func(f *streamFixture) {
+		writer := f.connect("")
+		for _, test := range []struct{ key, assignment string }{{"id int", "c69 = 1"}, {"id int PRIMARY KEY", "c69 = 1"}, {"id numeric PRIMARY KEY", "id = 1.00"}} {
+			for _, publisher := range []*pgconn.PgConn{writer, f.admin.conn} {
+				f.admin.mustRunScript("CREATE TABLE wide (" + columns.String() + test.key + "); INSERT INTO wide (id) VALUES (1)")
+				f.requireState(writer, "BEGIN; UPDATE wide SET "+test.assignment, "")
+				f.requireState(publisher, "CREATE PUBLICATION inserts FOR TABLE wide WITH (publish = 'insert')", "")
+				f.requireState(writer, "INSERT INTO wide (id) VALUES (2); COMMIT", "")
+				f.admin.mustRunScript("DROP PUBLICATION inserts; DROP TABLE wide")
+			}
+		}
+	})
+}
+
+func TestKnownBugKeyUpdateWithoutNetEffectConflictsWithNewPublication(t *testing.T) {
+	const create = "CREATE PUBLICATION changes FOR TABLE items WITH (publish = 'insert, update')"
+	runWithStream(t, Options{NodeCount: 1, HistoryPeriod: history.DefaultPeriod}, func(f *streamFixture) {
+		f.admin.mustRunScript("DROP PUBLICATION changes")
+		writer := f.connect("")
+		f.requireState(writer, "BEGIN; INSERT INTO items VALUES (50, 50, 0); UPDATE items SET id = 51 WHERE id = 50; "+create, "")
+		f.requireState(writer, "INSERT INTO items VALUES (52, 52, 0)", "0A000")
+		f.requireState(writer, "ROLLBACK; BEGIN; SAVEPOINT s; UPDATE items SET id = 99 WHERE id = 1; ROLLBACK TO s; UPDATE items SET amount = 1 WHERE id = 5", "")
+		f.admin.mustRunScript(create)
+		f.requireState(writer, "COMMIT", "40001")
+	})
 }

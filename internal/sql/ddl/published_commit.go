@@ -17,7 +17,7 @@ import (
 type publishedRewrite struct {
 	// before is the committed table, and after the one with which a stream sends the changes.
 	before, after *catalog.Table
-	// operations has those of the committed publications. No consumer follows a new one.
+	// operations omits the new publications that can send any rewrite. A slot can follow the name of a new one.
 	operations map[string]catalog.Operations
 	writes     kv.RowWrites
 }
@@ -73,7 +73,9 @@ func findPublishedRewrite(committed, schema *catalog.Catalog, before *catalog.Ta
 	} else if r.after != nil {
 		r.operations = maps.Clone(schema.MapOperations(r.after))
 	}
-	maps.DeleteFunc(r.operations, func(name string, _ catalog.Operations) bool { return committed.FindPublication(name) == nil })
+	maps.DeleteFunc(r.operations, func(name string, operations catalog.Operations) bool {
+		return committed.FindPublication(name) == nil && operations.Contains(catalog.PublishesInsert|catalog.PublishesDelete|catalog.PublishesTruncate)
+	})
 	if len(r.operations) == 0 || r.after == nil || r.after.Primary.ID == before.Primary.ID || r.after.TruncationCount != before.TruncationCount {
 		return nil
 	}
@@ -111,7 +113,8 @@ func (r *publishedRewrite) checkOperations(committed *catalog.Catalog, hasCommit
 		if r.writes&kv.WritesKeyUpdate != 0 && operations.SplitsKeyUpdates() && r.before.HasSameKeys(r.after) {
 			return table.NewKeyUpdateError(r.after, name).WithHint("Publish both insert and delete, or commit the update separately.")
 		}
-		if operations.Contains(catalog.PublishesTruncate|catalog.PublishesInsert) || !r.needsAllRows(operations, committed.FindPublication(name).OmitsGeneratedKeys) {
+		publication := committed.FindPublication(name)
+		if operations.Contains(catalog.PublishesTruncate|catalog.PublishesInsert) || !r.needsAllRows(operations, publication == nil || publication.OmitsGeneratedKeys) {
 			continue
 		} else if hasRows, err := hasCommittedRows(r.before.Primary); err != nil || !hasRows {
 			return err

@@ -13,7 +13,7 @@ import (
 
 // A replication stream sends the values that a rewrite has changed. CheckPublishedRewrites relies on the counts that are kept here.
 
-// rewriteCheck compares the old and new rows of one rewrite of a published table.
+// rewriteCheck compares the old and new rows of one rewrite of a table.
 type rewriteCheck struct {
 	table *catalog.Table
 	// sources has the old column for each column of table, or nil.
@@ -36,17 +36,20 @@ func decodeCommittedTable(txn kv.Txn, schema *catalog.Catalog, target *catalog.T
 	return committed
 }
 
-// newRewriteCheck returns a check that accepts every row unless a consumer can have old rows of the table.
+// newRewriteCheck returns a check that accepts every row unless a consumer can have old rows of the table. It compares the keys of
+// an unpublished table too, since the transaction can still publish that.
 func (e *editor) newRewriteCheck(sources []*catalog.Column) *rewriteCheck {
 	check, publications := &rewriteCheck{table: e.table, sources: sources}, e.schema.MapOperations(e.table)
-	if len(publications) == 0 || e.isUpgrade {
+	if e.isUpgrade {
 		return check
 	}
 	committed := decodeCommittedTable(e.host.GetTransaction(), e.schema, e.table)
 	if committed == nil || committed.TruncationCount != e.table.TruncationCount {
 		return check
 	}
-	check.valueColumns = e.table.ListPublishedColumns(false)
+	if len(publications) > 0 {
+		check.valueColumns = e.table.ListPublishedColumns(false)
+	}
 	check.keyColumns = collect.Filter(e.table.GetVisibleColumns(), func(column *catalog.Column) bool {
 		return slices.Contains(committed.Primary.GetKeyColumns(), column.ID)
 	})

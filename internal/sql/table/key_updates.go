@@ -42,7 +42,12 @@ func DecodeKeyUpdateHalf(key []byte) (KeyUpdateHalf, error) {
 
 // RecordKeyUpdate writes to KeyUpdateIndex if a publication needs that for the change of a row from oldValues to newValues. Otherwise
 // the transaction depends on the absence of such a publication, so that it cannot commit without the record after one has come to need it.
+// It does nothing if both rows have the same key.
 func (b *Batch) RecordKeyUpdate(w *Writer, oldValues, newValues []types.Value) error {
+	rowKeys := [][]byte{AppendPrimaryKey(nil, w.Table, oldValues), AppendPrimaryKey(nil, w.Table, newValues)}
+	if bytes.Equal(rowKeys[0], rowKeys[1]) {
+		return nil
+	}
 	schema, err := b.host.LoadCatalog()
 	if err != nil {
 		return err
@@ -51,10 +56,6 @@ func (b *Batch) RecordKeyUpdate(w *Writer, oldValues, newValues []types.Value) e
 	if !schema.NeedsKeyUpdateRecords(w.Table) {
 		txn.UseCatalog(schema.ListKeyUpdateDependencies(w.Table))
 		txn.RecordRowWrites(w.Table.GetObjectID(), kv.WritesUnrecordedKeyUpdate)
-		return nil
-	}
-	rowKeys := [][]byte{AppendPrimaryKey(nil, w.Table, oldValues), AppendPrimaryKey(nil, w.Table, newValues)}
-	if bytes.Equal(rowKeys[0], rowKeys[1]) {
 		return nil
 	}
 	txn.RecordRowWrites(w.Table.GetObjectID(), kv.WritesKeyUpdate)

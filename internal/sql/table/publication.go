@@ -51,14 +51,11 @@ func AdmitLaterWrite(host Host, schema *catalog.Catalog, record *catalog.Earlier
 		record.Operations = schema.MapOperations(target)
 		return nil
 	}
-	refuse := func(change string) error {
+	refuse := func(change string) *sqlerr.Error {
 		return sqlerr.NewUnsupported(`a write to table "%s" both before and after %s, in one transaction,`, target.Name, change)
 	}
 	if operations := schema.MapOperations(target); !maps.Equal(record.Operations, operations) {
 		txn := host.GetTransaction()
-		if txn.GetRowWrites(target.GetObjectID())&kv.WritesUnrecordedKeyUpdate != 0 && schema.NeedsKeyUpdateRecords(target) {
-			return refuse("a change of its publications") // Also for a new publication: a slot can follow its name already.
-		}
 		committed, err := DecodeCommittedCatalog(txn, schema)
 		if err != nil {
 			return err
@@ -67,6 +64,12 @@ func AdmitLaterWrite(host Host, schema *catalog.Catalog, record *catalog.Earlier
 			if record.Operations[publication.Name] != operations[publication.Name] {
 				return refuse("a change of its publications")
 			}
+		}
+		if schema.NeedsKeyUpdateRecords(target) && hasUnrecordedKeyChange(txn, committed.GetTable(target.OID), target) {
+			// Also for a new publication: a slot can follow its name already.
+			return refuse("a change of its publications").
+				WithDetail("The transaction has changed values of the primary key. A stream has that as a delete and an insert, and the option publish of a publication omits one of them.").
+				WithHint("Publish both insert and delete, or commit the change of the primary key separately.")
 		}
 		record.Operations = operations
 	}
@@ -97,6 +100,13 @@ func AdmitLaterWrite(host Host, schema *catalog.Catalog, record *catalog.Earlier
 		}
 	}
 	return nil
+}
+
+// hasUnrecordedKeyChange reports whether txn has updated or converted a primary key of target without a record in KeyUpdateIndex.
+// committed is target before txn. After TRUNCATE, a stream has only inserts.
+func hasUnrecordedKeyChange(txn kv.Txn, committed, target *catalog.Table) bool {
+	return committed != nil && committed.TruncationCount == target.TruncationCount &&
+		(txn.GetRowWrites(target.GetObjectID())&kv.WritesUnrecordedKeyUpdate != 0 || committed.KeyConversionCount != target.KeyConversionCount)
 }
 
 // DecodeCommittedCatalog returns the database of schema without the changes of txn.
