@@ -93,3 +93,39 @@ func TestSignalDuringCopyKeepsAllInput(t *testing.T) {
 		require.Equal(t, fmt.Sprintf("[%d]", rowCount), loader.requireRows("SELECT count(*) FROM notes"))
 	})
 }
+
+// Row 2 precedes the first partial reply, and row 400 follows it.
+func TestSignalInCursorKeepsStatementTimeout(t *testing.T) {
+	for _, rowIndex := range []int{2, 400} {
+		t.Run(fmt.Sprint(rowIndex), func(t *testing.T) {
+			runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+				session := s.openSession(
+					fmt.Sprintf("CREATE FUNCTION signal_and_sleep() RETURNS int STABLE LANGUAGE plpgsql AS $$BEGIN PERFORM pg_cancel_backend(%d); PERFORM pg_sleep(8); RETURN 1; END$$", s.openSession().conn.PID()),
+					"SET statement_timeout = '1s'", "BEGIN")
+				startedAt := time.Now()
+				session.requireSQLState("57014", fmt.Sprintf(
+					"DECLARE large CURSOR FOR SELECT repeat('x', 1000), CASE WHEN id = %d THEN signal_and_sleep() END FROM generate_series(1, 800) id; FETCH ALL large", rowIndex))
+				require.Less(t, time.Since(startedAt), 2*time.Second)
+				require.Equal(t, "[3]", session.requireRows("ROLLBACK; SELECT count(*) FROM counters"))
+			})
+		})
+	}
+}
+
+// The portal of a STABLE function has SideEffects_NONE, so the node queues the continuation again after the signal.
+func TestSignalInStableFunctionKeepsAllRowsOfPortal(t *testing.T) {
+	for _, rowIndex := range []int{2, 400, 800} {
+		t.Run(fmt.Sprint(rowIndex), func(t *testing.T) {
+			runSQLScenario(t, func(t *testing.T, s *sqlScenario) {
+				session := s.openSession(
+					fmt.Sprintf("CREATE FUNCTION send_signal() RETURNS bool STABLE LANGUAGE plpgsql AS $$BEGIN RETURN pg_cancel_backend(%d); END$$", s.openSession().conn.PID()), "BEGIN")
+				session.sendExecution("large", fmt.Sprintf("SELECT repeat('x', 1000), CASE WHEN id = %d THEN send_signal() END FROM generate_series(1, 800) id", rowIndex), 1)
+				session.conn.Frontend().Send(&pgproto3.Execute{Portal: "large"})
+				rowCount, sqlState := session.syncPipeline()
+				require.Empty(t, sqlState)
+				require.Equal(t, 800, rowCount)
+				session.requireRows("COMMIT")
+			})
+		})
+	}
+}

@@ -223,7 +223,7 @@ func (o *output) sendPartial(state protocol.Reply_State) error {
 		}
 	}
 	w.link.conn.WaitForBacklog(w.ctx)
-	if err := o.expectContinuation(); err != nil {
+	if err := o.expectContinuation(o.isSuspended()); err != nil {
 		return err
 	}
 	isComplete := o.getCurrentResult().IsComplete
@@ -248,7 +248,7 @@ func (o *output) sendPartial(state protocol.Reply_State) error {
 
 // expectContinuation must directly precede a partial reply. If that suspends a query at the end of the request, the client's
 // statement is complete, and the proxy applies statement_timeout to each further fetch.
-func (o *output) expectContinuation() error {
+func (o *output) expectContinuation(suspendsPortal bool) error {
 	w := o.worker
 	w.link.mu.Lock()
 	defer w.link.mu.Unlock()
@@ -259,7 +259,7 @@ func (o *output) expectContinuation() error {
 		w.continuations = make(chan continuation, 1)
 	}
 	w.idleSince = time.Now()
-	if o.isSuspended() && o.sideEffects != protocol.SideEffects_WRITES && !w.request.IsLast && w.nextStep+1 == len(w.request.Steps) {
+	if suspendsPortal && o.sideEffects != protocol.SideEffects_WRITES && !w.request.IsLast && w.nextStep+1 == len(w.request.Steps) {
 		w.timeout.stop()
 		w.stopQuery = o.stop
 	}
@@ -277,7 +277,7 @@ func (o *output) requestWritePermission() error {
 
 // informProxy sends reply, which is partial and has no results, and waits until the proxy has it. It requires hasCall.
 func (o *output) informProxy(reply *protocol.Reply) error {
-	if err := o.expectContinuation(); err != nil {
+	if err := o.expectContinuation(false); err != nil {
 		return err
 	}
 	o.worker.server.sendReply(o.call, o.worker.addDelays(reply))
@@ -297,7 +297,27 @@ func (o *output) forbidRerun() error {
 	if err := o.waitToSend(); err != nil {
 		return err
 	}
-	return o.informProxy(&protocol.Reply{State: protocol.Reply_PARTIAL, HasIrreversibleEffect: true, SideEffects: o.sideEffects})
+	if err := o.informProxy(&protocol.Reply{State: protocol.Reply_PARTIAL, HasIrreversibleEffect: true, SideEffects: o.sideEffects}); err != nil {
+		return err
+	}
+	o.requeueContinuation()
+	return nil
+}
+
+// requeueContinuation returns the call of a suspended query without side effects to the queue, where interrupt can respond to it.
+// It requires hasCall.
+func (o *output) requeueContinuation() {
+	w := o.worker
+	w.link.mu.Lock()
+	defer w.link.mu.Unlock()
+	if w.stopQuery == nil {
+		return
+	}
+	select {
+	case w.continuations <- continuation{o.call, &protocol.Continuation{}}:
+		o.hasCall = false
+	default: // abort has filled the queue
+	}
 }
 
 func (o *output) sendIfFull() error {
