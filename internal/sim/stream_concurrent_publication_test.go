@@ -118,7 +118,6 @@ func TestOwnPublicationRefusesLaterWriteOnlyAfterUnrecordedKeyUpdate(t *testing.
 		{"ALTER TABLE items ALTER id TYPE numeric USING id + 100; " + create + " WITH (publish = 'update, delete')" + laterWrite, "0A000", nil},
 		{create + lacksDelete + "; " + keyUpdate + rewrite, "0A000", nil},
 		{rewrite + "; " + create + " WITH (publish = 'update, delete'); " + keyUpdate, "0A000", nil},
-		{create + lacksDelete + "; ALTER TABLE items DROP CONSTRAINT items_pkey, ADD PRIMARY KEY (id, amount)" + laterWrite, "0A000", nil},
 		{create + lacksDelete + "; ALTER TABLE items DROP CONSTRAINT items_pkey, ADD PRIMARY KEY (id, amount)", "", nil},
 		{conversion + create + lacksDelete, "", nil},
 		{rewrite + "; " + create + lacksDelete + laterWrite, "", []string{sentWrite}},
@@ -146,6 +145,25 @@ func TestOwnPublicationRefusesLaterWriteOnlyAfterUnrecordedKeyUpdate(t *testing.
 			})
 		})
 	}
+}
+
+// migrationWithNewPublication needs TRUNCATE in a stream, which its publication lacks.
+const migrationWithNewPublication = `CREATE PUBLICATION changes FOR ALL TABLES WITH (publish = 'insert, update, delete');
+	ALTER TABLE items DROP CONSTRAINT items_pkey, ADD PRIMARY KEY (id, amount); UPDATE items SET label = 50 WHERE id = 5`
+
+func TestMigrationChangesPrimaryKeyUnderItsOwnPublication(t *testing.T) {
+	runWithStream(t, Options{NodeCount: 1, HistoryPeriod: history.DefaultPeriod}, func(f *streamFixture) {
+		f.admin.mustRunScript("DROP PUBLICATION changes")
+		f.requireState(f.admin.conn, migrationWithNewPublication, "")
+	})
+}
+
+func TestKnownBugRecreatedPublicationStopsEarlierSlot(t *testing.T) {
+	runWithStream(t, Options{NodeCount: 1, HistoryPeriod: history.DefaultPeriod}, func(f *streamFixture) {
+		f.admin.mustRunScript("DROP PUBLICATION changes")
+		f.admin.mustRunScript(migrationWithNewPublication)
+		require.ErrorContains(f, f.catchUp(f.T, f.admin), `cannot send the rewrite of table "items"`)
+	})
 }
 
 func TestUpdateThatKeepsThePrimaryKeyIsNoKeyUpdate(t *testing.T) {

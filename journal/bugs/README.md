@@ -34,10 +34,13 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [SET TRANSACTION SNAPSHOT accepted an ID that nobody had exported](backup-and-replication/invented-snapshot-reads-erased-rows.md)
 - fixed: [An exchange of char(n), numeric or float8 keys stopped every consumer](backup-and-replication/key-exchange-stops-consumer-for-other-types.md)
 - fixed: [An exchange of primary keys streamed a row that never existed](backup-and-replication/key-exchange-streams-row-that-never-existed.md)
+- **open**: [A key update without a net effect conflicts with a new publication](backup-and-replication/key-update-refusal-without-published-row.md)
 - fixed: [A lost checkpoint failed the creation of a branch at every earlier instant](backup-and-replication/lost-object-of-present-fails-earlier-branch.md)
 - fixed: [DROP EXPRESSION passed the check of an exchange of names](backup-and-replication/name-swap-after-drop-expression-truncates-other-table.md)
 - fixed: [A new primary key hid an update to a column's default](backup-and-replication/new-key-omits-update-to-default.md)
 - fixed: [A new publication sent half of an open key update](backup-and-replication/new-publication-misses-open-key-update.md)
+- **partly fixed**: [A migration that added a primary key and a publication without truncate was refused](backup-and-replication/new-publication-refuses-primary-key-migration.md)
+- fixed: [A transaction's own new publication sent half of its earlier conversion of the primary key](backup-and-replication/own-publication-splits-earlier-key-conversion.md)
 - fixed: [A transaction's own new publication sent half of its earlier key update](backup-and-replication/own-publication-splits-earlier-key-update.md)
 - fixed: [The replacement of a published table's primary key was refused](backup-and-replication/primary-key-replacement-is-refused-in-published-table.md)
 - fixed: [pg_publication_tables exhausted a node](backup-and-replication/publication-tables-view-exceeds-node-memory.md)
@@ -54,6 +57,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A restore refuses a cluster that ever had a role](backup-and-replication/restore-refused-after-create-role.md)
 - fixed: [A consumer that resumed after a commit could skip the start of the next transaction](backup-and-replication/resumed-consumer-matches-position-of-later-change.md)
 - fixed: [A rewrite ended a stream whose publication lacked truncate](backup-and-replication/rewrite-ends-stream-without-truncate.md)
+- fixed: [A rewrite beside a key update was not refused under the transaction's own new publication](backup-and-replication/rewrite-under-new-publication-splits-key-update.md)
 - fixed: [A restore of rows named a healthy file of the source as corrupt](backup-and-replication/row-restore-names-wrong-corrupt-object.md)
 - fixed: [A restore of rows replayed the source's notifications](backup-and-replication/row-restore-replays-and-drops-notifications.md)
 - fixed: [A restore of rows from 0.5.0 skipped the upgrade of a table with an unfinished index](backup-and-replication/row-restore-skips-catalog-upgrade.md)
@@ -97,6 +101,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A transaction that was prepared at a crash fails the branch that replaces a lost checkpoint](backup-and-replication/undecided-notify-fails-rescue-branch.md)
 - fixed: [The manual's way to undo a DELETE failed for a table with a generated column](backup-and-replication/undo-guide-fails-on-generated-column.md)
 - fixed: [A publication of another table failed an update that changed no value](backup-and-replication/unrelated-publication-fails-equal-update.md)
+- fixed: [An update that kept the primary key counted as a key update](backup-and-replication/wide-table-update-counts-as-key-update.md)
 - fixed: [A write of no row made the stream send a dropped column](backup-and-replication/write-of-no-row-sends-dropped-column.md)
 
 ## cluster
@@ -906,6 +911,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [set_config('search_path') was ignored below a SET clause](sessions/set-config-search-path-ignored-in-routine.md)
 - fixed: [SET TIME ZONE INTERVAL '-8' HOUR set an offset of 8 seconds](sessions/set-time-zone-interval-ignores-unit.md)
 - fixed: [A `set_config` beyond the limit committed, and then gave 40003](sessions/settings-limit-gives-unknown-outcome.md)
+- fixed: [After a signal in a STABLE function, a portal ignored statement_timeout and cancellations](sessions/signal-in-portal-disables-timeout.md)
 - fixed: [A stable function in a cursor saw an empty table](sessions/stable-function-in-cursor-misses-rebuilt-rows.md)
 - fixed: [A repeated parameter in options kept its first value](sessions/startup-options-first-value-wins.md)
 - fixed: [statement_timestamp() differed from now() in the query string of BEGIN](sessions/statement-time-differs-within-query-string.md)
@@ -1022,6 +1028,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [A NULL row from a set-returning SQL function became a row of NULLs](types/null-composite-in-set-has-fields.md)
 - fixed: [NULLIF(timestamp, timestamptz) returned timestamptz](types/nullif-turns-timestamp-into-timestamptz.md)
 - fixed: [Overload resolution ignored domains](types/overload-for-domain-is-resolved-by-base-type.md)
+- **open**: [The check of a parameter replaces a later one that would fail](types/parameter-check-replaces-check-after-state-change.md)
 - fixed: [Rare expressions gave other values than PostgreSQL](types/rare-inputs-give-other-values.md)
 - **open**: [The argument of a routine loses its collation](types/routine-argument-loses-collation.md)
 - fixed: [Routines ignored the precision of a domain](types/routine-ignores-domain-precision.md)

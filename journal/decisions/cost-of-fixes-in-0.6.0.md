@@ -2,7 +2,7 @@
 
 Subject: Benchmarks and spikes
 
-`eee31e8d` against `20fead54` (0.5.0). It has the fixes to counters, the log, claims and sequences, and the last two sections measure later ones.
+`eee31e8d` against `20fead54` (0.5.0). It has the fixes to counters, the log, claims and sequences, and the sections after its results measure later ones.
 
 - An interactive update of a hot row that also assigns a column falls from about 910 to 38 commits/s, because [it locks the row again](../bugs/transactions/counter-increment-lost-after-concurrent-assignments.md). Without the assignment it is unchanged.
 - The ranges of the on-sale's latency and CPU time, and of the hot row's rate, overlap. They follow the CPU time that the host withheld more than the commit.
@@ -124,3 +124,19 @@ and the host withheld under 2 s from each run.
 | Its retries | 48, 33, 33 | 42, 46, 49 |
 
 The keyed schema shows no cost. The ORM sale has two modes in both builds: the runs with about 2,000 µs had moved partitions, and committed almost everything on several nodes. Three runs do not show whether that has become more frequent.
+
+## The copies of written values
+
+`2785c52b` against `20fead54`, with all fixes up to then. The spike ran on cores 0 to 15, beside the steady sale and then the hot row on the others. Every check passed, and the host withheld under 2 s from each run.
+The spikes' counts of seals were cut from the recorded output; the steady sales had none.
+
+| | `20fead54` | `2785c52b` |
+|---|---|---|
+| Spike: worst 5 s p99, ms | 61, 61, 81 | 75, 60, 66 |
+| Its CPU per request, µs | 191, 198, 190 | 187, 193, 199 |
+| Its node-seconds | 358, 357, 376 | 331, 349, 374 |
+| Steady 30,000/s: CPU per request, µs | 154, 153, 141 | 150, 151, 148 |
+| Its p99, ms | 60, 53, 48 | 53, 53, 49 |
+| Hot row: thousands of decrements in 15 s | 1,272, 1,235, 1,328 | 1,236, 1,259, 1,233 |
+
+All ranges overlap; the hot row's median is 3% lower. These requests are too small to be [copied](../bugs/resource-limits/remote-writes-pin-request-payloads.md). An independent tester (a model) measured about 7% more CPU time for inserts of 5,000 rows, against that fix's parent.

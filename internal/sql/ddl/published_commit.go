@@ -114,7 +114,7 @@ func (r *publishedRewrite) checkOperations(committed *catalog.Catalog, hasCommit
 			return table.NewKeyUpdateError(r.after, name).WithHint("Publish both insert and delete, or commit the update separately.")
 		}
 		publication := committed.FindPublication(name)
-		if operations.Contains(catalog.PublishesTruncate|catalog.PublishesInsert) || !r.needsAllRows(operations, publication == nil || publication.OmitsGeneratedKeys) {
+		if publication == nil || operations.Contains(catalog.PublishesTruncate|catalog.PublishesInsert) || !r.needsAllRows(operations, publication.OmitsGeneratedKeys) {
 			continue
 		} else if hasRows, err := hasCommittedRows(r.before.Primary); err != nil || !hasRows {
 			return err
