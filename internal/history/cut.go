@@ -64,7 +64,11 @@ func (r *cutReader) readCut(ctx context.Context, files *lsm.Store) (*Cut, error)
 	if err != nil {
 		return nil, err
 	}
-	checkpoints, err := r.readCheckpoints(ctx, base)
+	unrecorded, err := r.readUnrecordedCheckpoints(ctx, base)
+	if err != nil {
+		return nil, err
+	}
+	checkpoints, err := r.readCheckpoints(ctx, base, unrecorded)
 	if err == nil {
 		err = r.readLogs(ctx)
 	}
@@ -146,12 +150,8 @@ func (r *cutReader) addNewLogs(view *cluster.View) {
 	}
 }
 
-// readCheckpoints returns one checkpoint, or nil, for each node of base.
-func (r *cutReader) readCheckpoints(ctx context.Context, base *cluster.State) ([]*nodestate.Checkpoint, error) {
-	unrecorded, err := r.readUnrecordedCheckpoints(ctx, base)
-	if err != nil {
-		return nil, err
-	}
+// readCheckpoints returns one checkpoint, or nil, for each node of base. It prefers those in unrecorded, and the logs then omit the commits before them.
+func (r *cutReader) readCheckpoints(ctx context.Context, base *cluster.State, unrecorded map[uint64]*nodestate.Checkpoint) ([]*nodestate.Checkpoint, error) {
 	checkpoints := make([]*nodestate.Checkpoint, len(base.Nodes))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(readConcurrency)

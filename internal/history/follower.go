@@ -54,7 +54,7 @@ func OpenFollower(ctx context.Context, store objstore.Store, pool *rpc.Pool, fil
 	}
 	reader := &cutReader{store: store, client: cluster.NewClient(store, nil), instant: hlc.Max, routes: keys.AllRoutes()}
 	f := &Follower{reader: reader, pool: pool, baseTimestamp: timestamp, highestClock: timestamp}
-	checkpoints, err := reader.readCheckpoints(ctx, base)
+	checkpoints, err := reader.readCheckpoints(ctx, base, nil)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -65,5 +66,26 @@ func TestBackupIgnoresCheckpointsAfterLaterMove(t *testing.T) {
 		s.runRestoredCluster(t, store, time.Time{}, func(t *testing.T, restored *Cluster) {
 			require.Equal(t, expected, (&scenario{Cluster: restored, t: t, nodes: restored.ListNodes()}).readSnapshot().rows)
 		})
+	})
+}
+
+// The stream starts from a base after which no range has moved, and each node has written several checkpoints.
+func TestStreamReplaysTheLogBeforeLaterCheckpoints(t *testing.T) {
+	const historyPeriod = 4 * time.Minute
+	runWithStream(t, Options{NodeCount: 1, HistoryPeriod: historyPeriod, IsPlacementManual: true}, func(f *streamFixture) {
+		insertRows := func(firstID, endID int) {
+			for id := firstID; id < endID; id++ {
+				f.admin.mustRunScript(fmt.Sprintf("INSERT INTO loads VALUES (%d, 1)", id))
+				time.Sleep(f.cluster.GetCheckpointInterval() / 2)
+			}
+		}
+		insertRows(0, int(historyPeriod/4/time.Second)) // spans a new base
+		require.NoError(f, f.catchUp(f.T, f.admin))
+		for _, controller := range f.cluster.ListControllers() { // so that no checkpoint is collected
+			controller.Kill(false)
+		}
+		insertRows(1000, 1020)
+		require.NoError(f, f.catchUp(f.T, f.admin))
+		f.requireEqualTables(f.T, f.admin)
 	})
 }
