@@ -80,6 +80,7 @@ Written by `go run ./journal`. A bug is **open** if its entry has an "Open" para
 - fixed: [The rows of a table that replaced another were sent as inserts into that](backup-and-replication/stream-sends-new-table-under-final-name.md)
 - fixed: [Unrelated updates under an expression or a partial unique index were sent as deletes and inserts](backup-and-replication/stream-sends-unrelated-updates-as-deletes.md)
 - fixed: [The first record of earlier writes misrouted later ones](backup-and-replication/stream-sends-write-after-rename-under-old-name.md)
+- fixed: [A stream skipped the commits before a node's latest checkpoint](backup-and-replication/stream-skips-commits-before-unrecorded-checkpoint.md)
 - fixed: [A stream truncated the other table after an exchange of names](backup-and-replication/stream-truncates-other-table-after-name-swap.md)
 - fixed: [A publication without deletes duplicated a row whose key changed](backup-and-replication/stream-without-deletes-duplicates-row-with-new-key.md)
 - **partly fixed**: [A publication without deletes sent updates in an order that violated a unique index](backup-and-replication/stream-without-deletes-misorders-unique-updates.md)

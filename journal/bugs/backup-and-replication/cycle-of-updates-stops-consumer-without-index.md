@@ -11,3 +11,5 @@ Found by a new random test. The earlier one omitted the transactions that have n
 Without a cycle the order is unchanged. The pass takes one more set of the updated keys in memory.
 
 **Test.** `sim.TestUpdatesWithoutValidOrderStopOnlyAConsumerWithTheIndex`. After each of 150 transactions a consumer without the index equals the publisher, and one with it fails exactly if no order is valid.
+
+An independent tester (a model) found the same bug at the same time with a PostgreSQL subscriber, as `mixed-cycle-stops-consumer-without-index`.

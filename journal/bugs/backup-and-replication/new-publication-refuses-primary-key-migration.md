@@ -9,3 +9,5 @@ Found by an independent tester (a model), in 2785c52b; no release had it. `ADD P
 **Open.** A slot that already follows the name of the new publication stops with 55000 at such a rewrite, as it did before 2785c52b. The commit does not know which publications a slot follows.
 
 **Test.** `sim.TestMigrationChangesPrimaryKeyUnderItsOwnPublication` and `sim.TestKnownBugRecreatedPublicationStopsEarlierSlot`.
+
+The first description of the open case gave a workaround that gets 0A000, and omitted that a conversion or a new column suffices. An independent tester (a model) reported that as `known-issue-misstates-stream-stop`.
