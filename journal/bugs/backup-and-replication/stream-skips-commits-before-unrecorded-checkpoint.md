@@ -2,6 +2,7 @@
 
 Found by an independent tester (a model), with a load checker under faults, and then without any fault. With `--history 4m`, 6 of 12 slots that were first read 9 s after their creation omitted 153 to 327 committed rows, without an error.
 On several nodes, transactions arrived in part. No release had it: it came with 6bb1e509, the fix for [a backup without a controller](backup-without-controller-exceeds-object-limit.md).
+A second independent tester (a model) found it at the same time, as `stream-omits-participant-after-node-faults`: a consumer got 34 of 450 inserts. Neither saw it with the default `--history`, in a few short runs.
 
 **Cause.** That fix let a cut of `Latest` start at checkpoints that are newer than its base, and skip the records before them. It did so in `readCheckpoints`, which a follower shares.
 A follower has no end, so its instant is `hlc.Max`, and `Latest` is the same number. A stream thus took those checkpoints whenever it started or changed to a later base.
